@@ -3,7 +3,8 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim backups.cc departures.cc direct_reads.cc main.cc master_process.cc
+add_executable(poolkv-sim backups.cc departures.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
+                          master_process.cc
                           nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
                           simulation.cc upgrade.cc worker.cc world.cc)
@@ -33,11 +34,23 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
+  foreach(safeguard check-before-reclaim await-heirs await-last-claim void-before-resigning)
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --kept-pools --seeds 5000)
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+  add_test(NAME sim_without_keep-sightings COMMAND poolkv-sim --kept-pools --backups --seeds 500)
+  set_tests_properties(sim_without_keep-sightings PROPERTIES LABELS sabotage
+                       ENVIRONMENT POOLKV_WITHOUT=keep-sightings)
 elseif(POOLKV_SANITIZE)
+  add_test(NAME sim_kept_pools COMMAND poolkv-sim --kept-pools --seeds 30)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)
 else()
   add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
   add_test(NAME sim_upgrade COMMAND poolkv-sim --upgrade --seeds 200)
   add_test(NAME sim_overload COMMAND poolkv-sim --overload --seeds 40)
   add_test(NAME sim_backups COMMAND poolkv-sim --backups --seeds 200)
+  add_test(NAME sim_kept_pools COMMAND poolkv-sim --kept-pools --seeds 400)
+  add_test(NAME sim_kept_pools_upgrade COMMAND poolkv-sim --kept-pools --upgrade --seeds 50)
+  add_test(NAME sim_kept_pools_backups COMMAND poolkv-sim --kept-pools --backups --seeds 50)
 endif()

@@ -137,12 +137,17 @@ void Simulation::grow_to(size_t count) {
   });
 }
 
-// Up to half of the owners forget all in a restart, and any number of new ones come.
+// Up to half of the owners forget all in a restart, and any number of new ones come. Those that
+// keep their pools may all restart.
 void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
   std::vector<OwnerProcess*> owners = cluster_.owners;
   for (OwnerProcess* owner : std::span(owners).first(world_.random.below(owners.size() / 2 + 1))) {
-    owner->kill();
+    owner->kill_with_pool();
     owner->start();
+  }
+  if (cluster_.keeps_pools) {
+    std::ranges::for_each(owners, &Process::kill);
+    std::ranges::for_each(owners, &Process::start);
   }
   while (world_.chance(0.4)) {
     owners.insert(owners.begin(), &add_owner(owners_.size()));
@@ -249,7 +254,7 @@ void Simulation::outlive_a_false_founder(const Disks& backups) {
     elect_without_owners({{&founder, founder.disk()}});
   }
   world_.log("the power fails");
-  std::ranges::for_each(owners_, &Process::kill);
+  std::ranges::for_each(owners_, &OwnerProcess::kill_with_pool);
   copy_disks(/*stops_them=*/true);
   network_.heal();
   for (OwnerProcess& owner : owners_) {
@@ -269,7 +274,7 @@ void Simulation::fork(const Disks& backups, Disks good, size_t listed_owners) {
   const auto owners = std::span(cluster_.owners).first(misled);
   const auto restart_owners = [&](bool are_astray) {
     for (OwnerProcess* owner : owners) {
-      owner->kill();
+      owner->kill_with_pool();
       owner->set_astray(are_astray);
       owner->start();
     }

@@ -21,7 +21,8 @@ struct Cluster {
   std::vector<OwnerProcess*> owners;
   size_t founders = 0;  // The masters may include a spare besides.
   size_t spread_from = 0;
-  uint64_t last_id = 0;  // Of links, workers and transfers.
+  bool keeps_pools = false;  // Otherwise every run of an owner begins empty.
+  uint64_t last_id = 0;      // Of links, workers and transfers.
 
   std::vector<MasterProcess*> master_hosts() const {
     std::vector<MasterProcess*> hosts = masters;

@@ -32,6 +32,10 @@ struct Options {
   // it takes their place. Turn it on after a change to the witnesses. See
   // journal/bug-18-old-backups.md.
   bool backups = false;
+  // Reaches heirs and their claims, in any of the runs above. Off, since a restart then needs no
+  // repair, which the usual faults are there to provoke. Turn it on after a change to an owner's
+  // copies or to the roster. See journal/heirs.md.
+  bool kept_pools = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;
 };
@@ -70,11 +74,12 @@ class Campaign {
     std::printf("%" PRIu64 " blocks were streamed\n", total_.streamed);
     std::printf("%" PRIu64 " direct reads, %" PRIu64 " of them by a hint\n", total_.direct_reads,
                 total_.hinted_reads);
+    std::printf("%" PRIu64 " copies were reclaimed\n", total_.reclaims);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         !options_.backups &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
-         total_.streamed == 0 || total_.hinted_reads == 0 ||
-         total_.hinted_reads == total_.direct_reads)) {
+         total_.streamed == 0 || (options_.kept_pools && total_.reclaims == 0) ||
+         total_.hinted_reads == 0 || total_.hinted_reads == total_.direct_reads)) {
       std::printf("so many seeds should have had some of each\n");
       return false;
     }
@@ -103,11 +108,12 @@ class Campaign {
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
     const Format founded_in = options_.upgrade ? kOldestFormat : kNewestFormat;
-    Simulation simulation(seed, options_.verbose, options_.backups, founded_in);
+    Simulation simulation(seed, options_.verbose, options_.backups, founded_in,
+                          options_.kept_pools);
     const World& world = play(simulation);
     std::string failure = world.failure();
     if (failure.empty() && seed % kReplayEvery == 0) {
-      Simulation replay(seed, false, options_.backups, founded_in);
+      Simulation replay(seed, false, options_.backups, founded_in, options_.kept_pools);
       failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
@@ -141,6 +147,7 @@ int main(int argc, char** argv) {
   app.add_flag("--overload", options.overload, "Overload the masters, in place of any fault");
   app.add_flag("--backups", options.backups,
                "Restore backups that can elect, in place of any fault");
+  app.add_flag("--kept-pools", options.kept_pools, "Let the pools outlive their owners");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);

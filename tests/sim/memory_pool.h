@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -11,10 +12,13 @@ namespace poolkv::sim {
 // An owner's shared memory. As in life, its workers can go on reading it after the owner has died.
 class MemoryPool : public pool::SharedIndexWriter {
  public:
-  MemoryPool(uint64_t size, uint16_t shards) : bytes_(size), shards_(shards) {}
+  MemoryPool(uint64_t size, uint16_t shards)
+      : MemoryPool(std::make_shared<Kept>(Kept{Bytes(size)}), shards) {}
+  // The same bytes and leases, under a new index.
+  MemoryPool for_successor() const { return {kept_, shards_}; }
 
   MutableByteSpan bytes(Extent extent) {
-    return std::span(bytes_).subspan(extent.offset, extent.size);
+    return std::span(kept_->bytes).subspan(extent.offset, extent.size);
   }
 
   // The key's entry, if it may be served now.
@@ -37,9 +41,11 @@ class MemoryPool : public pool::SharedIndexWriter {
     return entry;
   }
 
-  void release(WorkerId worker, SlotId slot) { leases_.erase(leases_.find({slot, worker})); }
+  void release(WorkerId worker, SlotId slot) {
+    kept_->leases.erase(kept_->leases.find({slot, worker}));
+  }
   void release_all(WorkerId worker) {
-    std::erase_if(leases_, [&](const auto& lease) { return lease.second == worker; });
+    std::erase_if(kept_->leases, [&](const auto& lease) { return lease.second == worker; });
   }
   bool is_empty() const { return index_.empty(); }
   uint64_t fences() const { return fences_; }
@@ -50,10 +56,10 @@ class MemoryPool : public pool::SharedIndexWriter {
     serving_[shard] = {epoch, deadline};
   }
   void show_fences(uint64_t count) override { fences_ = count; }
-  void lend(WorkerId worker, SlotId slot) override { leases_.emplace(slot, worker); }
+  void lend(WorkerId worker, SlotId slot) override { kept_->leases.emplace(slot, worker); }
   bool is_leased(SlotId slot) const override {
-    const auto lease = leases_.lower_bound({slot, WorkerId{}});
-    return lease != leases_.end() && lease->first == slot;
+    const auto lease = kept_->leases.lower_bound({slot, WorkerId{}});
+    return lease != kept_->leases.end() && lease->first == slot;
   }
   void collect_hits(std::vector<SlotId>& slots) override {
     slots.insert(slots.end(), hits_.begin(), hits_.end());
@@ -61,11 +67,18 @@ class MemoryPool : public pool::SharedIndexWriter {
   }
 
  private:
-  Bytes bytes_;
+  struct Kept {
+    Bytes bytes;
+    std::multiset<std::pair<SlotId, WorkerId>> leases;
+  };
+
+  MemoryPool(std::shared_ptr<Kept> kept, uint16_t shards)
+      : kept_(std::move(kept)), shards_(shards) {}
+
+  std::shared_ptr<Kept> kept_;
   uint16_t shards_;
   std::map<Digest, pool::IndexEntry> index_;
   std::map<GroupId, std::pair<Epoch, Time>> serving_;
-  std::multiset<std::pair<SlotId, WorkerId>> leases_;
   std::vector<SlotId> hits_;
   uint64_t fences_ = 0;
 };

@@ -81,6 +81,9 @@ void Nemesis::strike() {
     backups_.insert_or_assign(master.name(), master.disk());
   }
   (this->*kFaults[world_.random.below(kFaults.size())])();
+  if (cluster_.keeps_pools && world_.chance(0.4)) {
+    strike_at_kept_pools();
+  }
   world_.after(world_.between(0ms, 2 * *mean_gap_), [this] { strike(); });
 }
 

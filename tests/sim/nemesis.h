@@ -74,6 +74,13 @@ class Nemesis {
   void stall_thread();
   void swamp_master();
 
+  // kept_pools.cc
+  void strike_at_kept_pools();
+  void announce_restart();
+  void kill_all_owners();
+  void crash_in_a_loop();
+  void spoil_kept_pool();
+
   Cluster& cluster_;
   World& world_;
   std::deque<Worker>& workers_;

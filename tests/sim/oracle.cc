@@ -56,6 +56,7 @@ void Oracle::on_founding() {
   groups_.clear();
   deletes_.clear();
   fences_.clear();
+  pools_.clear();
   retired_.clear();
 }
 
@@ -70,6 +71,7 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
     }
     for (const protocol::Member& member : facts.members) {
       identities_[member.incarnation] = member.identity;
+      pools_[member.incarnation] = member.pool->id;
     }
     if (effect.fenced) {
       fences_[effect.fenced->incarnation] = index;
@@ -108,7 +110,13 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
     puts_[keys_[*effect.key].versions.back()].pin = true;
   } else if (effect.ended) {
     on_ended(effect, effect.asker);
+  } else if (const auto* claim = std::get_if<master::Inherit>(&command);
+             claim != nullptr && effect.record_changed) {
+    on_reclaimed(*claim, effect.dismissed, group.state);
   } else if (effect.event == EventKind::kRepair) {
+    world_.require(
+        !unmovable_.contains(record->value.id) || !group.state.roster().is_away(effect.dismissed),
+        "a restart that was announced has moved a value");
     ++world_.tally.repairs;
     check_holders(record->holders, group.state.roster());
   }
@@ -158,6 +166,11 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
     };
     world_.require(std::ranges::all_of(named(effect.ended->holders), has_none),
                    "a value was given up while one of its holders ran");
+    const auto keeps_it = [&](Incarnation holder) {
+      return holder != disowner && is_kept(holder, effect.ended->value);
+    };
+    world_.require(std::ranges::none_of(named(effect.ended->holders), keeps_it),
+                   "a value was given up while a kept pool had it");
   } else {
     world_.require(deletes_.insert(effect.decided.id).second, "a delete applied twice");
   }

@@ -28,8 +28,13 @@ class Oracle {
 
   using IsGone = std::function<bool(Incarnation)>;  // Whether its process has ended.
 
-  Oracle(World& world, size_t replicas, IsGone is_gone)
-      : world_(world), replicas_(replicas), is_gone_(std::move(is_gone)) {}
+  using PoolAt = std::function<protocol::PoolId(const std::string& owner)>;  // What is kept there.
+
+  Oracle(World& world, size_t replicas, IsGone is_gone, PoolAt pool_at)
+      : world_(world),
+        replicas_(replicas),
+        is_gone_(std::move(is_gone)),
+        pool_at_(std::move(pool_at)) {}
 
   static void fill(Tag tag, MutableByteSpan bytes);
   // What rot does to a value's bytes. Done twice, it is undone.
@@ -73,6 +78,9 @@ class Oracle {
   bool is_leaving(Incarnation owner) const {
     return fleet_.find(owner) != nullptr && fleet_.find(owner)->leaving;
   }
+
+  protocol::PoolId pool_of(Incarnation owner) const;  // By the root's latest word.
+  void forbid_repairs(std::set<WriteId> values) { unmovable_ = std::move(values); }
 
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
   // What an operation that starts now must not go behind.
@@ -118,6 +126,12 @@ class Oracle {
   void on_displaced(const master::Effect& effect);
   void on_ended(const master::Effect& effect, Incarnation disowner);
   void on_disowned(const protocol::Disown& disown, const protocol::Record& record);
+  // kept_pools.cc
+  std::vector<Incarnation> runs_with_pool_of(Incarnation first) const;
+  bool is_kept(Incarnation holder, const protocol::Value& value) const;
+  void on_reclaimed(const master::Inherit& claim, Incarnation predecessor,
+                    const master::ShardState& state);
+
   void check_holders(const protocol::Holders& holders, const master::Roster& roster);
   void saw_saved(Tag tag, Version floor);
   bool had_all_copies(Tag tag, Duration since);
@@ -126,6 +140,7 @@ class Oracle {
   World& world_;
   size_t replicas_;
   IsGone is_gone_;
+  PoolAt pool_at_;
   std::map<GroupId, Group> groups_;
   std::map<Digest, Key> keys_;
   std::vector<Put> puts_{Put{}};  // By tag.
@@ -135,6 +150,8 @@ class Oracle {
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
   std::map<Incarnation, protocol::OwnerIdentity> identities_;
+  std::map<Incarnation, protocol::PoolId> pools_;
+  std::set<WriteId> unmovable_;
   std::set<Member> removed_;
   std::map<Incarnation, LogIndex> fences_;
   std::set<MasterId> retired_;

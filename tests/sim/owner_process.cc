@@ -34,7 +34,7 @@ void OwnerProcess::show_good_copies(const Digest& key) const {
     return;
   }
   for (const owner::Copy& copy : core_->copies().by_slot()) {
-    if (copy.value.key == key && copy.whole && !copy.ended && is_intact(copy)) {
+    if (copy.value.key == key && (copy.whole || copy.kept) && !copy.ended && is_intact(copy)) {
       cluster_.oracle.on_good_copy(machine(), key, copy.value.checksum);
     }
   }
@@ -103,21 +103,70 @@ void OwnerProcess::request(WorkerId worker, protocol::WorkerRequest request) {
 
 void OwnerProcess::on_worker_died(WorkerId worker) {
   workers_.erase(worker);
+  keeper_.on_detached(worker);
+  dead_workers_.insert(worker);
   after(kSocketLatency, [this, worker] {
+    dead_workers_.erase(worker);
     pool_->release_all(worker);
     core_->on_worker_gone(worker, clock());
   });
 }
 
+void OwnerProcess::on_former_worker_gone(WorkerId worker, bool has_died) {
+  if (has_died) {
+    pool_->release_all(worker);
+  }
+  if (keeper_.on_detached(worker) && cluster_.keeps_pools) {
+    after(kSocketLatency, [this, worker] { core_->on_worker_gone(worker, clock()); });
+  }
+}
+
+owner::Environment OwnerProcess::take_pool() {
+  if (!cluster_.keeps_pools) {
+    pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
+    return {*this, *pool_, *this};
+  }
+  Keeper::Pool kept = keeper_.hand_over();
+  pool_ = kept.memory;
+  return {.host = *this,
+          .shared_index = *pool_,
+          .transport = *this,
+          .table = std::move(kept.table),
+          .former_workers = kept.former_workers,
+          .former_hits_end = clock() + protocol::kServingLease,
+          .former_transfers_end = clock() + with_drift(kTransferLease)};
+}
+
+void OwnerProcess::kill_with_pool() {
+  kill();
+  keeper_.drop_pool();
+}
+
+void OwnerProcess::announce_restart() {
+  after(0ms, [this] {
+    if (core_->announce_restart(clock())) {
+      stop_when_allowed();
+    }
+  });
+}
+
+void OwnerProcess::stop_when_allowed() {
+  after(10ms, [this] { core_->may_stop_for_restart(clock()) ? kill() : stop_when_allowed(); });
+}
+
 void OwnerProcess::on_start() {
-  pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
+  owner::Environment environment = take_pool();
   owner::Allegiance::Addresses founders;
   for (size_t index = 0; index < cluster_.founders; ++index) {
     founders.insert(cluster_.masters[index]->name());
   }
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
-                owner::Allegiance(founders, std::exchange(successor_, {})),
-                owner::Environment{*this, *pool_, *this}, world_.random.next());
+                owner::Allegiance(founders, std::exchange(successor_, {})), std::move(environment),
+                world_.random.next());
+  core_->set_pool_kept(cluster_.keeps_pools);
+  for (const owner::Copy& kept : core_->copies().by_slot()) {
+    show_good_copies(kept.value.key);
+  }
   core_->set_scrub_rate(world_.chance(0.5) ? kMiB : owner::kDefaultScrubRate);
   if (world_.chance(0.75)) {  // So that quorum reads are not rare.
     core_->set_least_hedge_delay(500us);
@@ -134,6 +183,9 @@ void OwnerProcess::on_kill() {
   core_.reset();
   member_ = {};
   workers_.clear();
+  for (const WorkerId worker : std::exchange(dead_workers_, {})) {
+    pool_->release_all(worker);
+  }
   lent_links_.clear();
   pulls_.clear();
   asks_.clear();
@@ -214,7 +266,8 @@ void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
 }
 
 void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what) {
-  world_.require(what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(member_, value),
+  world_.require(what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(member_, value) ||
+                     keeper_.handed_over_rot(value.checksum),
                  name() + " took a good copy for a damaged one");
   if (what == owner::BadCopy::kDamaged) {
     known_rot_.insert(value.checksum);
@@ -243,7 +296,10 @@ void OwnerProcess::on_fleet_replaced(const protocol::Affiliation& successor) {
   world_.require(cluster_.oracle.was_replaced(member_.fleet),
                  name() + " took its fleet for replaced");
   successor_ = successor;
-  restart_soon();
+  after(0ms, [this] {
+    kill_with_pool();
+    start();
+  });
 }
 
 void OwnerProcess::pull(const transfer::Pull& pull) {
@@ -336,9 +392,12 @@ void OwnerProcess::serve(ServeId id, Extent from) {
     return;
   }
   after(kTransferLease, end_lease);
+  const Duration lease_ends = world_.now() + kTransferLease;
   // As with sendfile, the bytes are read when they arrive, however long after this call.
   cluster_.network.send(*this, *asked.receiver, [=, this, pool = pool_, run = run()] {
-    if (*is_leased && asked.receiver->run() == asked.receiver_run) {
+    const bool may_be_reused =
+        cluster_.keeps_pools && run != this->run() && world_.now() > lease_ends;
+    if (*is_leased && !may_be_reused && asked.receiver->run() == asked.receiver_run) {
       asked.receiver->receive(asked.pull, pool->bytes(from));
       cluster_.network.send(*asked.receiver, *this, [=, this] { deliver(run, end_lease); });
     }

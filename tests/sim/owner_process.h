@@ -2,7 +2,7 @@
 
 #include "owner/core/owner.h"
 #include "sim/cluster.h"
-#include "sim/memory_pool.h"
+#include "sim/keeper.h"
 
 namespace poolkv::sim {
 
@@ -54,12 +54,21 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
 
   void dial(MasterProcess& master);
 
+  Keeper& keeper() { return keeper_; }
+  // As a reboot or `--fresh` does: the next run has an empty pool, and has seen nothing.
+  void kill_with_pool();
+  // It ends by itself when its core says so, unless it would have to drain.
+  void announce_restart();
+
   // A worker's socket. It must have been attached in this run.
   void attach(WorkerId worker, Receive receive, Borrow borrow) {
     workers_[worker] = {std::move(receive), std::move(borrow)};
+    keeper_.on_attached(worker);
   }
   void request(WorkerId worker, protocol::WorkerRequest request);
   void on_worker_died(WorkerId worker);
+  // One that was attached to an earlier run. If it lives on, so do its views.
+  void on_former_worker_gone(WorkerId worker, bool has_died);
   bool has_lent_links() const { return !lent_links_.empty(); }
 
  private:
@@ -86,6 +95,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   bool is_intact(const owner::Copy& copy) const;
   const owner::Copy* choose_victim();
   void restart_soon();
+  void stop_when_allowed();
+  owner::Environment take_pool();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
@@ -119,12 +130,14 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   Cluster& cluster_;
   protocol::OwnerIdentity identity_;
   Oracle::Member member_;
+  Keeper keeper_{world_, identity_.pool_bytes, cluster_.settings.shards};
   std::shared_ptr<MemoryPool> pool_;
   std::optional<owner::Owner> core_;
   protocol::Affiliation successor_;  // For the next run.
 
   std::map<LinkId, std::pair<MasterProcess*, std::shared_ptr<Link>>> links_;
   std::map<WorkerId, Attached> workers_;
+  std::set<WorkerId> dead_workers_;  // The core has yet to hear of them.
   std::map<protocol::LoanId, LentLink> lent_links_;
   std::map<transfer::PullId, transfer::Pull> pulls_;
   std::map<transfer::ServeId, Asked> asks_;

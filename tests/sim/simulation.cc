@@ -48,12 +48,18 @@ bool counts_on_a_lost_disk(const std::vector<MasterProcess*>& members) {
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in)
+Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in,
+                       bool keeps_pools)
     : world_(seed),
       settings_(draw_settings(world_, is_for_backups)),
-      oracle_(world_, settings_.replicas,
-              [this](Incarnation owner) { return running_as(owner) == nullptr; }) {
+      oracle_(
+          world_, settings_.replicas,
+          [this](Incarnation owner) { return running_as(owner) == nullptr; },
+          [this](const std::string& owner) {
+            return std::ranges::find(owners_, owner, &Process::name)->keeper().pool_id();
+          }) {
   world_.verbose = verbose;
+  cluster_.keeps_pools = keeps_pools;
   // Some of these fleets stay under one leader, and the others outgrow it as their owners join.
   cluster_.spread_from = seed % 4 == 0 ? 4 + world_.random.below(3) : 0;
   if (is_for_backups) {
@@ -87,6 +93,9 @@ const World& Simulation::run() {
     return missing.empty() ? what_is_unhealed() : missing;
   });
   end_late_drains();
+  if (cluster_.keeps_pools && world_.chance(0.5)) {
+    restart_with_pools();
+  }
   if (world_.chance(0.25)) {
     drain_all_but_one();
   }

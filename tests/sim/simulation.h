@@ -8,7 +8,7 @@ namespace poolkv::sim {
 class Simulation {
  public:
   // For backups, it has few founders, and nobody stands by.
-  Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in);
+  Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in, bool keeps_pools);
 
   // The world then tells what happened.
   const World& run();
@@ -57,6 +57,11 @@ class Simulation {
   void drain_all_but_one();
   void stop_an_owner_among_mishaps();
   bool lets_go(OwnerProcess& leaver);
+
+  // kept_pools.cc
+  void restart_with_pools();
+  void restart_owners_in_turn();
+  void crash_all_owners();
 
   // power_cuts.cc
   void cut_the_power();

@@ -20,7 +20,13 @@ void Worker::start_traffic(Duration mean_pause) {
 void Worker::die() {
   if (pool_ && owner_.run() == owner_run_) {
     owner_.on_worker_died(id_);
+  } else if (pool_) {
+    former_ids_.push_back(id_);
   }
+  for (const WorkerId id : std::exchange(former_ids_, {})) {
+    owner_.on_former_worker_gone(id, /*has_died=*/true);
+  }
+  is_stopped_ = false;
   ++life_;
   id_ = WorkerId{};
   pool_.reset();
@@ -29,8 +35,10 @@ void Worker::die() {
 }
 
 void Worker::take_turn() {
-  look_after_owner();
-  if (mean_pause_ && pool_) {
+  if (!is_stopped_) {
+    look_after_owner();
+  }
+  if (mean_pause_ && pool_ && !is_stopped_) {
     if (!on_reply_) {
       make_random_call();
     } else if (world_.chance(0.002) && owner_.run() == owner_run_) {
@@ -87,6 +95,7 @@ std::vector<Digest> Worker::draw_batch(const std::vector<Digest>& keys, double c
 void Worker::look_after_owner() {
   // It is slow to notice its owner's death, and meanwhile goes on hitting the old index.
   if (pool_ && owner_.run() != owner_run_ && (!mean_pause_ || world_.chance(0.02))) {
+    owner_.on_former_worker_gone(former_ids_.emplace_back(id_), /*has_died=*/false);
     pool_.reset();
     id_ = WorkerId{};
     on_reply_ = nullptr;
@@ -97,18 +106,32 @@ void Worker::look_after_owner() {
   id_ = WorkerId{++cluster_.last_id};
   pool_ = owner_.pool();
   owner_run_ = owner_.run();
-  const auto receive = [this, id = id_](const WorkerReply& reply) {
-    if (id == id_) {
-      world_.require(on_reply_ != nullptr, "a request was answered twice");
-      const bool is_answer = !std::holds_alternative<protocol::Arrived>(reply);
-      (is_answer ? std::exchange(on_reply_, nullptr) : on_reply_)(reply);
+  const auto on_reply = [this, id = id_](const WorkerReply& reply) {
+    // It is stopped with room reserved, and fills that whatever has become of its owner by then.
+    if (cluster_.keeps_pools && id == id_ && mean_pause_ &&
+        std::holds_alternative<protocol::Reserved>(reply) && world_.chance(0.01)) {
+      is_stopped_ = true;
+      world_.after(world_.between(0s, 5s), [=, this] {
+        is_stopped_ = is_stopped_ && id != id_;
+        receive(id, reply);
+      });
+    } else {
+      receive(id, reply);
     }
   };
-  owner_.attach(id_, receive, [this, id = id_](const auto&... loan) {
+  owner_.attach(id_, on_reply, [this, id = id_](const auto&... loan) {
     if (id == id_) {
       borrow(loan...);
     }
   });
+}
+
+void Worker::receive(WorkerId id, const WorkerReply& reply) {
+  if (id == id_) {
+    world_.require(on_reply_ != nullptr, "a request was answered twice");
+    const bool is_answer = !std::holds_alternative<protocol::Arrived>(reply);
+    (is_answer ? std::exchange(on_reply_, nullptr) : on_reply_)(reply);
+  }
 }
 
 void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
@@ -126,8 +149,9 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Dir
     if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
       ++world_.tally.operations;
       succeeded_ = true;
-      world_.require(!owner_.is_known_rot(pool_->bytes(entry->extent)),
-                     "a copy was still served after its rot was found");
+      world_.require(
+          owner_.run() != owner_run_ || !owner_.is_known_rot(pool_->bytes(entry->extent)),
+          "a copy was still served after its rot was found");
       hold_view(keys[0], floors[0], entry->slot, entry->extent, entry->checksum);
       return;
     }

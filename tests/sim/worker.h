@@ -54,6 +54,7 @@ class Worker {
   void make_random_call();
   std::vector<Digest> draw_batch(const std::vector<Digest>& keys, double chance_of_many);
   void look_after_owner();
+  void receive(WorkerId id, const protocol::WorkerReply& reply);
   void call(protocol::WorkerRequest request, OnReply on_reply);
   void on_arrival(const Digest& key, Oracle::Version floor);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
@@ -79,6 +80,8 @@ class Worker {
   Duration rush_ends_{};
 
   WorkerId id_{};
+  std::vector<WorkerId> former_ids_;  // With earlier runs of the owner.
+  bool is_stopped_ = false;
   std::shared_ptr<MemoryPool> pool_;  // Null while it is not attached.
   uint64_t owner_run_ = 0;
   OnReply on_reply_;
