@@ -133,7 +133,10 @@ def describe_control(report: Report) -> str:
     ]
     if after := report.get("after_fault"):
         line = "refused {refused_lookups} lookups and {refused_writes} writes".format(**after)
+        line += f", leases lost {after['leases_lost']}, repairs {report['repairs']}"
         lines.append(f"fault: round {waits(after['lookup_us'])}ms, {line}")
+    if reclaimed := report.get("reclaimed"):
+        lines.append("reclaimed {copies} in {seconds:.1f}s".format(**reclaimed))
     if burst := report.get("burst"):
         line = "{undecided_at_once} at once, {committed} committed, {aborted} aborted"
         lines.append(f"burst: {line.format(**burst)} in {burst['seconds']:.1f}s")
@@ -161,6 +164,7 @@ CONTROL = {
     "control-half-cores": f"{FLEET} --duration 4 --master-cores 5 --load 0.25 0.5 1 2 0.25",
     "control-stalls": f"{FLEET} --duration 8 --load 1 1 1 --stall-ms 0 100 0",
     "control-failover": f"{FLEET} --duration 4 --fault kill --burst 2000000 --fault-duration 10",
+    "control-heirs": f"{FLEET} --duration 4 --restart-owners 60 --keep-pools --fault-duration 20",
     "control-wide": "control --owners 2000 --masters 5 --keys 17000000 --duration 8 --load 0.3",
     # The last load is 4 million lookups and a million puts a second.
     "control-ceiling": "control --owners 2000 --masters 1 --duration 4 --load 0.4 0.6 0.8 1",

@@ -54,6 +54,8 @@ class ControlCommand final : public Command {
               "Or the busiest so many go for good, and are replaced after --fault-duration");
     flags.add("--fault-duration", &fault_seconds_, "Seconds to go on for after the calm");
     flags.add("--restart-owners", &restarting_, "Owners that restart at that moment");
+    flags.add("--keep-pools", &keep_pools_,
+              "Those owners reclaim their copies, and need no repair");
     flags.add("--lose-owners", &lost_, "Owners that go for good at that moment");
     flags.add("--burst", &burst_, "Placements that are ready to commit at that moment");
     flags.add("--connect", &addresses_, "Use these running masters, and start none");
@@ -140,6 +142,7 @@ class ControlCommand final : public Command {
           .loads = loads_,
           .mix = RequestMix(mean_chains_, share_, through_pool_),
           .restarting = part(restarting_),
+          .keep_pools = keep_pools_,
           .lost = part(lost_),
           .burst = part(burst_)});
     }
@@ -396,6 +399,9 @@ class ControlCommand final : public Command {
   uint32_t lost_masters_ = 0;
   uint32_t fault_seconds_ = 0;
   uint32_t restarting_ = 0;
+  // Spares the repairs of those owners' copies. Off, since repairs are what a reboot costs. Turn it
+  // on to measure an upgrade or a crash. See journal/heirs.md.
+  bool keep_pools_ = false;
   uint32_t lost_ = 0;
   uint64_t burst_ = 0;
   std::vector<std::string> addresses_;

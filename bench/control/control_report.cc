@@ -63,13 +63,14 @@ void Tally::merge(const Tally& other) {
   }
   for (const auto count :
        {&Tally::wrong_answers, &Tally::checked_answers, &Tally::asked_again, &Tally::audits,
-        &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed, &Tally::burst_aborted,
-        &Tally::saved_keys, &Tally::doubtful_keys}) {
+        &Tally::repairs, &Tally::reclaimed, &Tally::burst_undecided, &Tally::burst_committed,
+        &Tally::burst_aborted, &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
   }
   for (const auto& [shard, times] : other.saves) {
     saves[shard].insert(saves[shard].end(), times.begin(), times.end());
   }
+  reclaims_ended = std::max(reclaims_ended, other.reclaims_ended);
   burst_ended = std::max(burst_ended, other.burst_ended);
 }
 
@@ -120,6 +121,7 @@ void report_fault(const Tally& tally, Time began, Report& report) {
   report_waits("after_fault", tally.after_fault.waits, report);
   report.set("after_fault.refused_lookups", tally.after_fault.refused_lookups);
   report.set("after_fault.refused_writes", tally.after_fault.refused_writes);
+  report.set("after_fault.leases_lost", tally.after_fault.leases_lost);
   report_waits("affected_shards", tally.affected, report);
   report_waits("other_shards", tally.others, report);
   report.set("other_shards.lookup_p99_over_calm",
@@ -129,6 +131,10 @@ void report_fault(const Tally& tally, Time began, Report& report) {
   report.set("asked_again", tally.asked_again);
   report.set("audits", tally.audits);
   report.set("repairs", tally.repairs);
+  if (tally.reclaimed > 0) {
+    report.set("reclaimed.copies", tally.reclaimed);
+    report.set("reclaimed.seconds", in_seconds(tally.reclaims_ended - began));
+  }
   if (tally.burst_committed + tally.burst_aborted > 0) {
     report.set("burst.undecided_at_once", tally.burst_undecided);
     report.set("burst.committed", tally.burst_committed);

@@ -32,6 +32,17 @@ class CopyList {
     return found != copies_.end() ? &found->second : nullptr;
   }
 
+  // What its owner's heir would find in the table.
+  std::vector<protocol::Claim> claims() const {
+    std::vector<protocol::Claim> claims;
+    for (const auto& [value, copy] : copies_) {
+      if (copy.kind != Kind::kCached) {
+        claims.push_back({copy.key, value});
+      }
+    }
+    return claims;
+  }
+
   std::vector<owner::AuditPlan::Item> items(Epoch epoch) const {
     std::vector<owner::AuditPlan::Item> items;
     for (const auto& [value, copy] : copies_) {

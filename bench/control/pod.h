@@ -19,6 +19,7 @@ class Pod {
     RequestMix mix;
     // When the fault phase begins:
     size_t restarting = 0;
+    bool keep_pools = false;  // Those that restart.
     size_t lost = 0;
     uint64_t burst = 0;
   };
@@ -54,6 +55,7 @@ class Pod {
   void make_some_of_burst(Time now);
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
+  bool try_to_evict(uint64_t key, Time now);
   void tick_owners(Time now);
   void read_frames();
   void flush();
@@ -65,7 +67,8 @@ class Pod {
   std::vector<std::unique_ptr<SyntheticOwner>> owners_;
   absl::flat_hash_map<Incarnation, SyntheticOwner*> registered_;
 
-  std::deque<Save> saves_;  // In the order of their next commits.
+  std::deque<Save> saves_;          // In the order of their next commits.
+  std::deque<uint64_t> unevicted_;  // They are due, and no holder has them yet.
   Cue cue_;
   std::atomic<int> finished_ = 0;
   Time next_request_;

@@ -9,6 +9,7 @@
 #include "bench/control/tally.h"
 #include "net/links/links.h"
 #include "owner/core/read/quorum_reads.h"
+#include "owner/core/reclaim/claims.h"
 #include "owner/core/write/shard_writes.h"
 
 namespace poolkv::bench::control {
@@ -30,6 +31,7 @@ struct Commons {
   std::vector<std::unique_ptr<Request>> answered;     // Their next rounds can begin.
   // Here, since a writer gives the other holder its copy.
   absl::flat_hash_map<std::pair<Incarnation, GroupId>, CopyList> copies;
+  absl::flat_hash_map<Incarnation, Incarnation> heirs;  // By predecessor.
 };
 
 // An owner with no pool and no workers. Its links, leases, quorum reads and writes are the real
@@ -41,6 +43,7 @@ class SyntheticOwner : private net::LinkEvents {
     std::vector<std::string> masters;
     net::Credentials credentials;
     size_t cached_copies = 0;
+    protocol::PoolId pool{};  // Not zero if it is kept through a restart.
   };
 
   SyntheticOwner(Commons& commons, const Options& options);
@@ -48,7 +51,10 @@ class SyntheticOwner : private net::LinkEvents {
 
   Incarnation incarnation() const { return state_.self; }
   bool is_ready() const;
-  size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
+  size_t unanswered() const {
+    return lookups_.size() + writing_.size() + evictions_.size() + shards_to_claim_ + unreclaimed_;
+  }
+  bool holds(const Digest& key, WriteId value);
 
   // The keys of the request's round. It comes back through `Commons::answered`.
   void look_up(std::span<const uint64_t> keys, std::unique_ptr<Request> request, Time due);
@@ -106,6 +112,8 @@ class SyntheticOwner : private net::LinkEvents {
   void set_alarm(Time due);
   void on_busy(const Digest& digest);
   void on_evicted(WriteId value, KeyLedger::State state);
+  void reclaim();
+  void on_claim_answered(GroupId shard, WriteId value, bool is_saved);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
 
@@ -124,9 +132,11 @@ class SyntheticOwner : private net::LinkEvents {
   Commons& commons_;
   KeyLedger& ledger_;
   size_t cached_copies_;
+  protocol::PoolId pool_;
   owner::LocalState state_;
   owner::MasterLinks masters_;
   owner::ShardWrites writes_{state_, masters_};
+  owner::Claims claims_{state_, masters_};
   owner::QuorumReads quorum_{
       state_, masters_, [this](const Digest& digest, auto /*id*/, const protocol::Vote& verdict) {
         on_verdict(digest, verdict);
@@ -136,6 +146,9 @@ class SyntheticOwner : private net::LinkEvents {
   std::vector<std::string> dialled_;
   LogIndex fleet_version_{};
   Incarnation predecessor_{};
+  uint16_t shards_to_claim_ = 0;
+  size_t unreclaimed_ = 0;  // Of the other shards.
+  absl::flat_hash_set<GroupId> served_;
   Ticker renewals_;
   bool is_busy_ = false;
   Time alarm_ = Time::max();

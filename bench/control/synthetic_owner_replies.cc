@@ -32,13 +32,15 @@ void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
   for (const protocol::Member& member : update.changed) {
     if (member.identity.nonce == state_.identity.nonce) {
       state_.self = member.incarnation;
+      shards_to_claim_ = member.pool->awaited.empty() ? 0 : state_.settings.shards;
+      commons_.heirs[predecessor_] = state_.self;
       return;
     }
     if (member.identity.name == state_.identity.name) {
       predecessor_ = member.incarnation;
     }
   }
-  masters_.send_to_root(protocol::Register{state_.identity, predecessor_});
+  masters_.send_to_root(protocol::Register{state_.identity, predecessor_, pool_});
 }
 
 void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
@@ -58,15 +60,18 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Busy& busy) { on_busy(busy.key); },
       [&](const protocol::Saved& saved) {
         copies_in(shard).grant(saved.record, state_.self, reply.epoch);
+        on_claim_answered(shard, saved.record.value.id, /*is_saved=*/true);
       },
       [&](const protocol::Holdings& holdings) { audits_.on_holdings(shard, holdings); },
       [&](const protocol::Released& released) {
         copies_in(shard).erase(released.value);
+        on_claim_answered(shard, released.value, /*is_saved=*/false);
         // Either the value has ended, or a repair has given this copy to another owner.
         on_evicted(released.value, State::kDoubtful);
       },
       [&](const protocol::Revoke& revoke) {
         copies_in(shard).erase(revoke.value);
+        on_claim_answered(shard, revoke.value, /*is_saved=*/false);
         on_evicted(revoke.value, State::kAbsent);
         masters_.confirm_revocation(shard);
       },

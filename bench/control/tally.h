@@ -74,6 +74,8 @@ struct Tally {
   uint64_t asked_again = 0;      // Lookups and evictions that had to be repeated in a new epoch.
   uint64_t audits = 0;
   uint64_t repairs = 0;
+  uint64_t reclaimed = 0;
+  Time reclaims_ended;
 
   uint64_t burst_undecided = 0;  // The most of the burst that were so at once.
   uint64_t burst_committed = 0;

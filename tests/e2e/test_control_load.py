@@ -116,3 +116,11 @@ def test_a_failover_has_few_copies_looked_up_again(tmp_path: Path) -> None:
     load = ["--keys", keys, "--load", 0.001, "--duration", 1]
     report = control(tmp_path, *load, "--fault", "kill", "--fault-duration", 4)
     assert report["audits"] < 0.1 * 2 * keys / MASTERS
+
+
+def test_owners_that_keep_their_pools_reclaim_their_copies(tmp_path: Path) -> None:
+    keys, restarting = 12_000, 3
+    load = ["--keys", keys, "--load", 0.001, "--duration", 1, "--fault-duration", 1]
+    report = control(tmp_path, *load, "--restart-owners", restarting, "--keep-pools")
+    assert report["reclaimed"]["copies"] > keys * restarting / OWNERS
+    assert report["keys"]["on_masters"] > 0.95 * keys
