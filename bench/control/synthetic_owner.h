@@ -8,6 +8,7 @@
 #include "bench/control/requests.h"
 #include "bench/control/tally.h"
 #include "net/links/links.h"
+#include "owner/core/read/chain_probes.h"
 #include "owner/core/read/quorum_reads.h"
 #include "owner/core/reclaim/claims.h"
 #include "owner/core/write/shard_writes.h"
@@ -52,7 +53,7 @@ class SyntheticOwner : private net::LinkEvents {
   Incarnation incarnation() const { return state_.self; }
   bool is_ready() const;
   size_t unanswered() const {
-    return lookups_.size() + writing_.size() + evictions_.size() + shards_to_claim_ + unreclaimed_;
+    return keys_under_way() + writing_.size() + evictions_.size() + shards_to_claim_ + unreclaimed_;
   }
   bool holds(const Digest& key, WriteId value);
 
@@ -71,6 +72,8 @@ class SyntheticOwner : private net::LinkEvents {
   void flush();
 
  private:
+  class Prober;
+
   struct Chain {
     std::unique_ptr<Request> request;
     Time due;
@@ -93,7 +96,13 @@ class SyntheticOwner : private net::LinkEvents {
     bool is_use = false;
     bool is_sent = false;
     Time sent;
+    protocol::ChainId probe{};     // If it was sent in one that is late.
     std::shared_ptr<Chain> chain;  // Of a lookup, until it has its first answer.
+
+    void forget_sending() {
+      is_sent = false;
+      probe = {};
+    }
   };
 
   void on_link_up(LinkId link, const net::Peer& peer) override;
@@ -107,7 +116,9 @@ class SyntheticOwner : private net::LinkEvents {
   void on_answer(const Digest& digest, const protocol::Found* found);
   void on_verdict(const Digest& digest, const protocol::Vote& verdict);
   void on_unsettled(const Digest& digest);
-  void check(const Digest& digest, const Asked& asked, const protocol::Value* value);
+  void check(const Digest& digest, uint64_t key, const KeyLedger::Entry& then,
+             const protocol::Value* value);
+  void count_answer(const Digest& digest, Chain& chain, bool is_refused);
   void end_wait(const Digest& digest, Asked& asked, bool is_refused = false);
   void set_alarm(Time due);
   void on_busy(const Digest& digest);
@@ -117,6 +128,9 @@ class SyntheticOwner : private net::LinkEvents {
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
 
+  size_t keys_under_way() const { return lookups_.size() + probes_.keys_awaited(); }
+  void probe(std::span<const uint64_t> keys, const std::shared_ptr<Chain>& chain);
+  void begin_wait(const Digest& digest, Asked asked);
   void ask(uint64_t key, bool wants_grant, const std::shared_ptr<Chain>& chain);
   CopyList& copies_in(GroupId shard) { return commons_.copies[{state_.self, shard}]; }
   owner::AuditPlan::Hooks audit_hooks();
@@ -141,6 +155,7 @@ class SyntheticOwner : private net::LinkEvents {
       state_, masters_, [this](const Digest& digest, auto /*id*/, const protocol::Vote& verdict) {
         on_verdict(digest, verdict);
       }};
+  owner::ChainProbes probes_{state_, masters_};
   net::Links links_;
 
   std::vector<std::string> dialled_;

@@ -100,7 +100,7 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   if (asked.sent != Time{}) {
     quorum_.on_leader_replied(state_.shard_of(digest), asked.sent);
   }
-  check(digest, asked, found != nullptr ? &found->record.value : nullptr);
+  check(digest, asked.key, asked.then, found != nullptr ? &found->record.value : nullptr);
   end_wait(digest, asked);
   commons_.step->keys_found += found != nullptr && asked.is_use ? 1 : 0;
   if (asked.wants_grant) {
@@ -139,7 +139,7 @@ void SyntheticOwner::on_verdict(const Digest& digest, const protocol::Vote& verd
     ++commons_.step->stops_at_ending;
   } else {
     const auto* present = std::get_if<protocol::Present>(&verdict);
-    check(digest, asked, present != nullptr ? &present->value : nullptr);
+    check(digest, asked.key, asked.then, present != nullptr ? &present->value : nullptr);
   }
   end_wait(digest, asked);
 }
@@ -153,11 +153,11 @@ void SyntheticOwner::on_unsettled(const Digest& digest) {
   }
 }
 
-void SyntheticOwner::check(const Digest& digest, const Asked& asked, const protocol::Value* value) {
+void SyntheticOwner::check(const Digest& digest, uint64_t key, const KeyLedger::Entry& then,
+                           const protocol::Value* value) {
   const WriteId id = value != nullptr ? value->id : WriteId{};
   bool is_right = value == nullptr || value->checksum == KeyLedger::checksum(digest, id);
-  const KeyLedger::Entry& then = asked.then;
-  const KeyLedger::Entry now = ledger_.entry(asked.key);
+  const KeyLedger::Entry now = ledger_.entry(key);
   if (then.state == State::kAbsent ||
       (then.state == State::kSaved && now.state == State::kSaved && then.value == now.value)) {
     ++commons_.tally.checked_answers;
@@ -167,24 +167,26 @@ void SyntheticOwner::check(const Digest& digest, const Asked& asked, const proto
 }
 
 void SyntheticOwner::end_wait(const Digest& digest, Asked& asked, bool is_refused) {
-  const std::shared_ptr<Chain> chain = std::move(asked.chain);
-  if (!chain) {
-    return;
+  if (const std::shared_ptr<Chain> chain = std::move(asked.chain)) {
+    quorum_.unwatch(digest);
+    count_answer(digest, *chain, is_refused);
   }
-  quorum_.unwatch(digest);
+}
+
+void SyntheticOwner::count_answer(const Digest& digest, Chain& chain, bool is_refused) {
   commons_.step->keys_looked_up += is_refused ? 0 : 1;
-  chain->is_refused |= is_refused;
-  chain->is_affected |= is_affected(digest);
-  if (--chain->unanswered > 0) {
+  chain.is_refused |= is_refused;
+  chain.is_affected |= is_affected(digest);
+  if (--chain.unanswered > 0) {
     return;
   }
-  if (!chain->is_refused) {
-    record(kLookup, chain->is_affected, chain->due);
-    if (chain->request->round == Request::Round::kRestore || !chain->request->takes_grants) {
-      commons_.step->match_and_restore.record(Clock::now() - chain->request->due);
+  if (!chain.is_refused) {
+    record(kLookup, chain.is_affected, chain.due);
+    if (chain.request->round == Request::Round::kRestore || !chain.request->takes_grants) {
+      commons_.step->match_and_restore.record(Clock::now() - chain.request->due);
     }
   }
-  commons_.answered.push_back(std::move(chain->request));
+  commons_.answered.push_back(std::move(chain.request));
 }
 
 void SyntheticOwner::on_busy(const Digest& digest) {

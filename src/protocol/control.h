@@ -5,6 +5,7 @@
 
 #include "base/chronicle.h"
 #include "protocol/admin.h"
+#include "protocol/chain.h"
 #include "protocol/fleet.h"
 #include "protocol/quorum.h"
 #include "protocol/shard.h"
@@ -69,10 +70,11 @@ struct Leading {
   Lineage lineage;
 };
 
-using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Recover, Reset, CheckIn, QuorumLookup, AskBulletin, SealedBulletin>;
+using ToMaster =
+    std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order, Recover,
+                 Reset, CheckIn, QuorumLookup, AskBulletin, SealedBulletin, ProbeChain>;
 using FromMaster =
     std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult,
-                 Affiliation, QuorumAnswer, AskBulletin, SealedBulletin>;
+                 Affiliation, QuorumAnswer, AskBulletin, SealedBulletin, ChainProbed>;
 
 }  // namespace poolkv::protocol

@@ -21,8 +21,9 @@ Contents contents_of(ByteSpan batch) {
     const bool is_lookup = request != nullptr
                                ? std::holds_alternative<protocol::Lookup>(request->body)
                                : std::holds_alternative<protocol::QuorumLookup>(message);
+    const auto* chain = std::get_if<protocol::ProbeChain>(&message);
     ++contents.messages;
-    contents.lookups += is_lookup ? 1 : 0;
+    contents.lookups += chain != nullptr ? chain->keys.size() : is_lookup ? 1 : 0;
   });
   return contents;
 }

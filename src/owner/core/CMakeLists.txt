@@ -1,6 +1,7 @@
 add_library(poolkv_owner_core STATIC
   alarms.cc
   read/attempts.cc
+  read/chain_probes.cc
   repair/audit_plan.cc
   repair/auditor.cc
   copies/copies.cc

@@ -72,7 +72,7 @@ class Owner {
   bool is_ready(Time now) const;
   const MasterLinks& links() const { return links_; }
   // Whether some worker's read waits for a master's answer.
-  bool awaits_lookup() const { return lookups_.quorum().is_watching(); }
+  bool awaits_lookup() const { return lookups_.is_awaited(); }
   protocol::OwnerReport report(Time now) const;
   const Allegiance& allegiance() const { return links_.allegiance(); }
   const DirectCounts& direct_counts() const { return context_.direct_counts; }

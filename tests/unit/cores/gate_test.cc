@@ -84,6 +84,7 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
       request(victim_, Renew{Term{2}}),
       request(victim_, Confirm{1}),
       QuorumLookup{.owner = victim_},
+      ProbeChain{.owner = victim_},
       request(attacker_, Put{.value = {.id = theirs}}),
       request(attacker_, Delete{theirs}),
       request(attacker_, Adopt{theirs}),

@@ -86,6 +86,12 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
     if (is_served) {
       admit(link, *request, now);
     }
+  } else if (const auto* chain = std::get_if<protocol::ProbeChain>(&message)) {
+    if (is_served) {
+      const bool is_admitted = shedder_.admits_reads();
+      shedder_.count_reads(is_admitted ? chain->keys.size() : 0);
+      reader_.probe(link.client, *chain, is_admitted, now);
+    }
   } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
     if (is_served) {
       const bool is_admitted = shedder_.admits_reads();

@@ -43,7 +43,9 @@ void LaneReader::serve(Client& client, std::span<const ShardRequest> requests,
   }
   for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
     for (size_t at = 0; at < requests.size(); ++at) {
-      prefetch(visits[at], requests[at], step);
+      if (const auto* lookup = std::get_if<protocol::Lookup>(&requests[at].body)) {
+        prefetch(visits[at], lookup->key, step);
+      }
     }
   }
   for (size_t at = 0; at < requests.size(); ++at) {
@@ -52,6 +54,50 @@ void LaneReader::serve(Client& client, std::span<const ShardRequest> requests,
     }
   }
   end_visits();
+}
+
+void LaneReader::probe(Client& client, const protocol::ProbeChain& chain, bool is_admitted,
+                       Time now) {
+  protocol::ChainProbed probed{chain.id};
+  std::span keys(chain.keys);
+  if (!is_admitted || keys.size() > protocol::kMaxChainKeys) {
+    refused_reads_ += std::exchange(keys, {}).size();
+  }
+  probed.answers.reserve(keys.size());
+  while (!keys.empty()) {
+    const std::span few = keys.first(std::min(keys.size(), RecordTable::kPrefetchKeys));
+    absl::InlinedVector<Visit, RecordTable::kPrefetchKeys> visits;
+    for (const Digest& key : few) {
+      visits.push_back(visit(shard_of(key, chain.shards), now));
+    }
+    for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+      for (size_t at = 0; at < few.size(); ++at) {
+        prefetch(visits[at], few[at], step);
+      }
+    }
+    for (size_t at = 0; at < few.size(); ++at) {
+      probed.answers.push_back(probe_one(visits[at], client, chain.owner, few[at]));
+    }
+    end_visits();
+    keys = keys.subspan(few.size());
+  }
+  client.queue->send(std::move(probed));
+}
+
+protocol::Vote LaneReader::probe_one(const Visit& visit, Client& client, Incarnation asker,
+                                     const Digest& key) {
+  const bool may_answer = visit.lane != nullptr && live_session(visit, client) != nullptr;
+  const std::optional<Answer> answer =
+      may_answer ? look_up(visit, asker, {.key = key, .is_use = true}) : std::nullopt;
+  if (!answer) {
+    return protocol::Abstains{};
+  }
+  const auto* found = std::get_if<protocol::Found>(&*answer);
+  if (found == nullptr) {
+    return protocol::Absent{};
+  }
+  note_left(visit.id, false);
+  return protocol::Present{found->record.value, found->record.holders, found->degraded};
 }
 
 // An abstention still counts as heard, so the owner does not wait to ask again.
@@ -113,10 +159,9 @@ void LaneReader::end_visits() {
   }
 }
 
-void LaneReader::prefetch(const Visit& visit, const ShardRequest& request, int step) {
-  const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
-  if (lookup != nullptr && visit.lane != nullptr && may_read(*visit.lane, lookup->key)) {
-    visit.shard->shared_state().prefetch_for_reading(lookup->key, step);
+void LaneReader::prefetch(const Visit& visit, const Digest& key, int step) {
+  if (visit.lane != nullptr && may_read(*visit.lane, key)) {
+    visit.shard->shared_state().prefetch_for_reading(key, step);
   }
 }
 

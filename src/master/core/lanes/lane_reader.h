@@ -29,6 +29,7 @@ class LaneReader {
   // A few at a time, so that they wait for memory together.
   void serve(Client& client, std::span<const protocol::ShardRequest> requests,
              Percent admitted_saves, Time now);
+  void probe(Client& client, const protocol::ProbeChain& chain, bool is_admitted, Time now);
   void ask_voter(Client& client, const protocol::QuorumLookup& lookup, bool is_admitted, Time now);
   void refuse(Client& client, const protocol::ShardRequest& request);
 
@@ -52,7 +53,9 @@ class LaneReader {
   Visit visit(GroupId id, Time now);
   void end_visits();
   void deliver(GroupId id, Notices& notices);
-  static void prefetch(const Visit& visit, const protocol::ShardRequest& request, int step);
+  static void prefetch(const Visit& visit, const Digest& key, int step);
+  protocol::Vote probe_one(const Visit& visit, Client& client, Incarnation asker,
+                           const Digest& key);
   void serve_one(const Visit& visit, Client& client, const protocol::ShardRequest& request,
                  Percent admitted_saves);
   static Session* live_session(const Visit& visit, Client& client);

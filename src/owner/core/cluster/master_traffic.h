@@ -25,8 +25,11 @@ struct MasterTraffic {
         [](const protocol::Evict&) { return kEviction; },
         [](const auto&) { return kOther; },
     };
-    const Kind kind = std::visit(kind_of, request);
-    ++requests[kind];
+    count(link, std::visit(kind_of, request), 1);
+  }
+
+  void count(LinkId link, Kind kind, size_t keys) {
+    requests[kind] += keys;
     if ((kind == kProbe || kind == kRead || kind == kPut) && !std::ranges::count(calling, link)) {
       calling.push_back(link);
     }

@@ -12,7 +12,101 @@ constexpr Duration kWaitForLaterValue = 2ms;
 
 constexpr size_t kMostLoad = 65536;
 
+protocol::Found found_of(const protocol::Present& present) {
+  return {.record = {present.value, present.holders}, .degraded = present.degraded};
+}
+
 }  // namespace
+
+// A key that is late becomes a pending one, whose lookup in flight is the chain. So a quorum may
+// answer it, and a busy leader is not asked twice.
+class Lookups::ChainAsker final : public ChainProbes::Asker,
+                                  public std::enable_shared_from_this<ChainAsker> {
+ public:
+  ChainAsker(Lookups& lookups, std::vector<Digest> keys, Time deadline, DoneAt done,
+             Options options)
+      : lookups_(lookups),
+        keys_(std::move(keys)),
+        deadline_(deadline),
+        done_(std::move(done)),
+        options_(std::move(options)) {}
+
+  std::span<const Digest> keys() const { return keys_; }
+
+  void on_answer(size_t position, const ChainProbes::Sent& sent,
+                 const protocol::Vote& answer) override {
+    const auto* present = std::get_if<protocol::Present>(&answer);
+    if (std::holds_alternative<protocol::Absent>(answer)) {
+      lookups_.misses_.add(keys_[position], lookups_.context_.now);
+      conclude(position, sent, {});
+    } else if (present == nullptr || present->value.key != keys_[position]) {
+      ask_singly(position, sent);
+    } else if (Hold copy = lookups_.copies_.find(present->value.id);
+               (copy && copy->whole) ||
+               !protocol::names(present->holders, lookups_.context_.self)) {
+      const protocol::Found found = found_of(*present);
+      conclude(position, sent, {.found = &found, .copy = std::move(copy)});
+    } else {
+      ask_singly(position, sent);  // Only a record of this epoch shows that the copy is missing.
+    }
+  }
+
+  void on_refused(size_t position, const ChainProbes::Sent& sent) override {
+    conclude(position, sent, {.is_refused = true});
+  }
+
+  void on_late(size_t position, const ChainProbes::Sent& sent) override {
+    const Digest& key = keys_[position];
+    Pending& pending =
+        lookups_.add_waiter(lookup_at(position), deadline_, done_at(position), options_);
+    if (!pending.sent) {
+      pending.waiters.back().is_covered = true;
+      pending.sent = sent.at;
+      pending.chain = sent.id;
+      lookups_.add_load(key, 1);
+    }
+    lookups_.watch(key, pending);
+  }
+
+ private:
+  protocol::Lookup lookup_at(size_t position) const {
+    return {.key = keys_[position], .is_use = true};
+  }
+
+  Done done_at(size_t position) {
+    return [self = shared_from_this(), position](const Answer& answer) {
+      self->done_(position, answer);
+    };
+  }
+
+  Pending* waiting_for(size_t position, const ChainProbes::Sent& sent) {
+    Pending* pending = lookups_.find(keys_[position]);
+    return pending != nullptr && pending->chain == sent.id ? pending : nullptr;
+  }
+
+  void conclude(size_t position, const ChainProbes::Sent& sent, const Answer& answer) {
+    if (!sent.is_late) {
+      done_(position, answer);
+    } else if (waiting_for(position, sent) != nullptr) {
+      lookups_.deliver(keys_[position], answer);
+    }
+  }
+
+  void ask_singly(size_t position, const ChainProbes::Sent& sent) {
+    if (!sent.is_late) {
+      lookups_.ask(lookup_at(position), deadline_, done_at(position), options_);
+    } else if (Pending* pending = waiting_for(position, sent)) {
+      lookups_.forget_lookup(keys_[position], *pending);
+      lookups_.send(keys_[position], *pending);
+    }
+  }
+
+  Lookups& lookups_;
+  const std::vector<Digest> keys_;
+  const Time deadline_;
+  const DoneAt done_;
+  const Options options_;
+};
 
 Lookups::Lookups(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies)
     : context_(context),
@@ -27,15 +121,40 @@ Hold Lookups::granted(const Digest& key) const {
 }
 
 void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done, Options options) {
-  Pending& pending = shard(context_.shard_of(lookup.key)).pending[lookup.key];
-  pending.waiters.push_back({lookup, options, deadline, std::move(done), quorum_.next_id()});
-  add_load(lookup.key, 1);
+  Pending& pending = add_waiter(lookup, deadline, std::move(done), std::move(options));
   send(lookup.key, pending);
+  watch(lookup.key, pending);
+}
+
+void Lookups::probe(std::vector<Digest> keys, Time deadline, DoneAt done, Options options) {
+  options.takes_quorum = true;
+  quorum_.count_first_attempts(keys.size());
+  const auto asker = std::make_shared<ChainAsker>(*this, std::move(keys), deadline, std::move(done),
+                                                  std::move(options));
+  chains_.ask(asker->keys(), asker);
+}
+
+Lookups::Pending& Lookups::add_waiter(const protocol::Lookup& lookup, Time deadline, Done done,
+                                      Options options) {
+  Pending& pending = shard(context_.shard_of(lookup.key)).pending[lookup.key];
+  pending.waiters.push_back(
+      {lookup, std::move(options), deadline, std::move(done), quorum_.next_id()});
+  add_load(lookup.key, 1);
+  return pending;
+}
+
+// For its latest waiter.
+void Lookups::watch(const Digest& key, Pending& pending) {
   if (pending.withheld_from) {
-    schedule_stop(lookup.key, pending);
-  } else if (options.takes_quorum) {
-    quorum_.watch(lookup.key);
+    schedule_stop(key, pending);
+  } else if (pending.waiters.back().options.takes_quorum) {
+    quorum_.watch(key);
   }
+}
+
+Time Lookups::poll() {
+  const Time next = chains_.poll();
+  return std::min(next, quorum_.poll());
 }
 
 bool Lookups::is_pending(const Digest& key) const {
@@ -48,7 +167,7 @@ bool Lookups::is_full(const Digest& key) const {
 }
 
 size_t Lookups::load_on_leaders() const {
-  size_t load = 0;
+  size_t load = 2 * chains_.keys_awaited();
   for (const auto& [id, asked] : shards_) {
     load += asked.load > 0 && links_.can_ask(id) ? asked.load : 0;
   }
@@ -66,6 +185,11 @@ void Lookups::on_found(const protocol::Found& found) {
     }
   }
   deliver(value.key, {.found = &found, .copy = copy});
+}
+
+void Lookups::on_missing(const Digest& key) {
+  misses_.add(key, context_.now);
+  deliver(key, {});
 }
 
 // The followers have the same tombstone, so there is no use in asking them.
@@ -97,6 +221,7 @@ void Lookups::on_cut_off(GroupId id) {
       quorum_.watch(key);
     }
   }
+  chains_.on_cut_off(id);
 }
 
 void Lookups::on_serving(GroupId id) {
@@ -176,6 +301,7 @@ void Lookups::send(const Digest& key, Pending& pending) {
 void Lookups::forget_lookup(const Digest& key, Pending& pending) {
   add_load(key, pending.sent ? -1 : 0);
   pending.sent.reset();
+  pending.chain = {};
   pending.withheld_from.reset();
   pending.stop = {};
 }
@@ -186,7 +312,7 @@ void Lookups::deliver(const Digest& key, const Answer& answer) {
     return;
   }
   Pending& pending = *found;
-  if (!pending.withheld_from) {
+  if (!pending.withheld_from && pending.chain == protocol::ChainId{}) {
     quorum_.on_leader_replied(context_.shard_of(key), *pending.sent);
   }
   forget_lookup(key, pending);
@@ -224,7 +350,7 @@ void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
   Answer answer{.is_unsettled = is_ending};
   protocol::Found found;
   if (const auto* present = std::get_if<protocol::Present>(&verdict)) {
-    found = {.record = {present->value, present->holders}, .degraded = present->degraded};
+    found = found_of(*present);
     answer.found = &found;
     const auto wants_bytes = [](const Waiter& waiter) { return waiter.lookup.wants_grant; };
     answer.copy = std::ranges::any_of(served, wants_bytes) ? copy_for_quorum(*present)

@@ -8,7 +8,9 @@
 
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/copies.h"
+#include "owner/core/read/chain_probes.h"
 #include "owner/core/read/quorum_reads.h"
+#include "owner/core/read/recent_misses.h"
 
 namespace poolkv::owner {
 
@@ -20,10 +22,12 @@ struct Answer {
   Hold copy;
 };
 
-// Questions to the shards, at most one in flight to the leader for each key.
+// Questions to the shards. Chains apart, at most one is in flight to the leader for each key.
 class Lookups {
  public:
   using Done = std::function<void(const Answer&)>;
+
+  using DoneAt = std::function<void(size_t position, const Answer&)>;
 
   struct Options {
     bool takes_quorum = false;     // If the leader is late. That answer brings no grant.
@@ -42,6 +46,9 @@ class Lookups {
   void ask(const protocol::Lookup& lookup, Time deadline, Done done) {
     ask(lookup, deadline, std::move(done), {});
   }
+  // The same for each of up to kMaxChainKeys keys, as uses that want no grant and take a quorum's
+  // answer. A Found then tells only of the value and its holders.
+  void probe(std::vector<Digest> keys, Time deadline, DoneAt done, Options options);
   bool is_pending(const Digest& key) const;
 
   // The load is the waiters and the lookups in flight. Several calls walk them, and must end well
@@ -51,7 +58,7 @@ class Lookups {
   size_t load_on_leaders() const;
 
   void on_found(const protocol::Found& found);
-  void on_missing(const Digest& key) { deliver(key, {}); }
+  void on_missing(const Digest& key);
   void on_busy(const Digest& key) { deliver(key, {.is_refused = true}); }
   void on_unsettled(const protocol::Unsettled& unsettled);
   void on_cut_off(GroupId id);
@@ -59,10 +66,18 @@ class Lookups {
   // Keeps an outage from piling up questions that nobody waits for.
   void drop_expired();
 
+  // Asks what is due, and returns when more will be.
+  Time poll();
+  // Whether some read waits for a master's answer.
+  bool is_awaited() const { return quorum_.is_watching() || chains_.keys_awaited() > 0; }
+
+  RecentMisses& recent_misses() { return misses_; }
+  ChainProbes& chains() { return chains_; }
   QuorumReads& quorum() { return quorum_; }
-  const QuorumReads& quorum() const { return quorum_; }
 
  private:
+  class ChainAsker;
+
   struct Waiter {
     protocol::Lookup lookup;
     Options options;
@@ -76,7 +91,8 @@ class Lookups {
 
   struct Pending {
     Waiters waiters;
-    std::optional<Time> sent;  // Of the lookup in flight.
+    std::optional<Time> sent;   // Of the lookup in flight.
+    protocol::ChainId chain{};  // If that is a key of a chain that is late.
     // The leader has that lookup, and holds it back. Those who take that as an answer get it
     // from then on.
     std::optional<Time> withheld_from;
@@ -93,7 +109,9 @@ class Lookups {
   Shard& shard(GroupId id);
   const Shard& shard(GroupId id) const;
   Pending* find(const Digest& key);
+  Pending& add_waiter(const protocol::Lookup& lookup, Time deadline, Done done, Options options);
   void add_load(const Digest& key, ptrdiff_t change);
+  void watch(const Digest& key, Pending& pending);
   void send(const Digest& key, Pending& pending);
   void forget_lookup(const Digest& key, Pending& pending);
   void deliver(const Digest& key, const Answer& answer);
@@ -109,6 +127,8 @@ class Lookups {
   const Fleet& fleet_;
   Copies& copies_;
   QuorumReads quorum_;
+  ChainProbes chains_{context_, links_};
+  RecentMisses misses_;
   std::map<GroupId, Shard> shards_;
   size_t load_ = 0;
 };

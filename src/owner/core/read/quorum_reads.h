@@ -34,6 +34,8 @@ class QuorumReads {
 
   // A read waits for the key, whose leader has been asked if it can be.
   void watch(const Digest& key);
+  // For lookups that are watched only once they are late.
+  void count_first_attempts(size_t keys) { budget_.on_first_attempt(keys); }
   // For a read that the verdict Ending did not serve, since to ask at once would only repeat it.
   void watch_after_pause(const Digest& key);
   void unwatch(const Digest& key);

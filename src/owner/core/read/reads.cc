@@ -84,6 +84,7 @@ void Reads::begin(uint64_t id) {
   read.lifetime = std::make_shared<bool>();
   const bool may_go_direct = *request.direct != protocol::Direct::kNo && !is_probe(request.mode) &&
                              context_.format >= Format::k11;
+  std::vector<uint16_t> to_probe;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
     Hold copy = is_probe(request.mode) ? Hold{} : lookups_.granted(request.keys[index]);
@@ -100,9 +101,14 @@ void Reads::begin(uint64_t id) {
       read.lend_by = context_.now;
     } else if (lookups_.is_full(request.keys[index])) {
       item = {.stage = Stage::kDone, .status = ReadStatus::kOverloaded};
+    } else if (is_probe(request.mode) || item.may_go_direct) {
+      to_probe.push_back(index);
     } else {
       ask({id, index});
     }
+  }
+  if (!to_probe.empty()) {
+    probe(id, read, std::move(to_probe));
   }
   touch_read(id);
 }
@@ -249,6 +255,20 @@ void Reads::ask(Ticket ticket) {
                {.takes_quorum = read.items[ticket.item].takes_quorum,
                 .takes_unsettled = !request.is_exact,
                 .asker = read.lifetime});
+}
+
+void Reads::probe(uint64_t id, const Read& read, std::vector<uint16_t> items) {
+  static_assert(protocol::kMaxBatchKeys <= protocol::kMaxChainKeys);
+  std::vector<Digest> keys;
+  keys.reserve(items.size());
+  for (const uint16_t item : items) {
+    keys.push_back(read.request.keys[item]);
+  }
+  lookups_.probe(std::move(keys), read.request.deadline,
+                 [this, id, items = std::move(items)](size_t position, const Answer& answer) {
+                   on_answer({id, items[position]}, answer);
+                 },
+                 {.takes_unsettled = !read.request.is_exact, .asker = read.lifetime});
 }
 
 void Reads::on_answer(Ticket ticket, const Answer& answer) {

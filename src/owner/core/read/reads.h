@@ -91,6 +91,7 @@ class Reads {
   bool is_worth_caching(Read& read, size_t index) const;
   bool take_hint(Read& read, size_t index);
   void ask(Ticket ticket);
+  void probe(uint64_t id, const Read& read, std::vector<uint16_t> items);
   void on_answer(Ticket ticket, const Answer& answer);
   void on_fetched(Ticket ticket, FetchResult result);
   void retry_or_fail(Ticket ticket, Read& read, Item& item);

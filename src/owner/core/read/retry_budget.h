@@ -24,7 +24,9 @@ class RetryBudget {
     tokens_ = std::max(tokens_ + burst * price_ - capacity_, 0);
     capacity_ = burst * price_;
   }
-  void on_first_attempt() { tokens_ = std::min(tokens_ + 1, capacity_); }
+  void on_first_attempt(size_t count = 1) {
+    tokens_ = std::min(tokens_ + static_cast<int>(count), capacity_);
+  }
   // For an owner with few first attempts, whose waiting calls would otherwise never be retried.
   void on_time(Time now) {
     const int64_t earned = (now - earned_until_) / kTimePerRetry;

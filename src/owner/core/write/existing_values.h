@@ -3,7 +3,6 @@
 #include <map>
 
 #include "owner/core/read/lookups.h"
-#include "owner/core/write/recent_misses.h"
 #include "owner/core/write/verifier.h"
 
 namespace poolkv::owner {
@@ -37,7 +36,6 @@ class ExistingValues {
   // Clients of format 10 have their keys sifted by a request of its own.
   void answer_probe(WorkerId worker, const protocol::Read& probe);
 
-  void on_missing(const Digest& key) { misses_.add(key, context_.now); }
   void on_written(const Digest& key) { misses_.take(key, context_.now); }
   // A put has made its copies in vain. Where hosts race for keys, or are behind, more would follow.
   void on_key_taken() { misses_.clear(); }
@@ -58,7 +56,7 @@ class ExistingValues {
   Copies& copies_;
   Lookups& lookups_;
   Verifier& verifier_;
-  RecentMisses misses_;
+  RecentMisses& misses_ = lookups_.recent_misses();
   std::map<uint64_t, Sifting> siftings_;
   uint64_t last_id_ = 0;
   size_t keys_being_sifted_ = 0;
