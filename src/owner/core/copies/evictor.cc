@@ -27,8 +27,11 @@ void Evictor::poll() {
                                space.policy().pack_last_use(*victim), context_.self, is_cold});
   }
   if (space.is_pressed()) {
+    std::set<GroupId> hurried;
     for (const auto& [value, shard] : std::exchange(unhurried_, {})) {
-      links_.send(shard, protocol::Hurry{});
+      if (hurried.insert(shard).second) {
+        links_.send(shard, protocol::Hurry{});
+      }
     }
   }
 }
