@@ -48,9 +48,13 @@ class POOLKV_API Client {
   // The same block by block, and beyond the budget. The timeout is for the whole stream. The keys
   // are copied, and the first blocks are on their way when this returns.
   Result<Stream> restore_stream(Keys keys, Timeout timeout = kDefaultTimeout);
-  // Puts a chain, each block if absent.
+  // Puts a chain, each block if absent. A host that has too many saves waiting sheds it.
   std::vector<Result<>> save(Keys keys, std::span<const ByteSpan> blocks,
                              Timeout timeout = kDefaultTimeout);
+
+  // For how long a save would stand in line now. Ask before spending anything on its blocks: it
+  // takes no message, and the timeout is only for finding an owner that has restarted.
+  Result<Timeout> save_wait(Timeout timeout = kDefaultTimeout);
 
   std::vector<Result<std::optional<View>>> get_many(Keys keys, Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> put_many(Keys keys, std::span<const ByteSpan> values,
@@ -75,6 +79,8 @@ class POOLKV_API Client {
   std::vector<Result<>> put_many_from(Keys keys, std::span<const Gather> values,
                                       PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> save_from(Keys keys, std::span<const Gather> blocks,
+                                  Timeout timeout = kDefaultTimeout);
+  std::vector<Result<>> save_from(Keys keys, std::span<const Gather> blocks, SaveOptions options,
                                   Timeout timeout = kDefaultTimeout);
   std::vector<Result<std::optional<size_t>>> get_many_into(Keys keys,
                                                            std::span<const Scatter> buffers,

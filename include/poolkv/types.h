@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -37,6 +38,12 @@ struct PutOptions {
   // where they were new. Off, since a put is expected to replace. Set it where a key can have only
   // one value. See journal/bug-04-save-on-dead-holders.md.
   bool if_absent = false;
+};
+
+struct SaveOptions {
+  // A save is refused at once, and costs nothing, if it would have to stand in line behind its
+  // host's other writes for longer than this. If empty, a sixteenth of its timeout.
+  std::optional<Timeout> patience;
 };
 
 struct ReserveOptions {

@@ -36,12 +36,11 @@ nb::object looking_up(Calls& self, nb::handle keys, Seconds seconds, bool exact)
   return self.call(to_timeout(seconds), std::move(work));
 }
 
-template <auto method, class Span>
+template <auto method>
 nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
   KeyList list(keys);
   Loans loans;
-  auto lent = borrow_values<Span>(buffers, list,
-                                  std::is_same_v<Span, ByteSpan> ? "blocks" : "buffers", loans);
+  auto lent = borrow_values<MutableByteSpan>(buffers, list, "buffers", loans);
   auto work = [list = std::move(list), lent = std::move(lent)](Client& client, Timeout timeout) {
     return (client.*method)(list.keys(), lent, timeout);
   };
@@ -100,6 +99,24 @@ nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, b
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
+nb::object save(Calls& self, nb::handle keys, nb::handle blocks, Seconds seconds, Seconds patience) {
+  const SaveOptions options{patience ? std::optional(to_timeout(patience)) : std::nullopt};
+  KeyList list(keys);
+  Loans loans;
+  auto lent = borrow_values<ByteSpan>(blocks, list, "blocks", loans);
+  auto work = [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout timeout) {
+    return client.save_from(list.keys(), lent, options, timeout);
+  };
+  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
+}
+
+nb::object save_wait(Calls& self, Seconds seconds) {
+  return self.call(to_timeout(seconds), [](Client& client, Timeout timeout) -> Result<double> {
+    const Result<Timeout> wait = client.save_wait(timeout);
+    return wait ? Result<double>(std::chrono::duration<double>(*wait).count()) : wait.error();
+  });
+}
+
 nb::object reserve(Calls& self, nb::handle key, int64_t size, Seconds seconds, bool in_place) {
   return self.call(to_timeout(seconds), single(reserving(nb::make_tuple(key), {size}, {in_place})));
 }
@@ -155,19 +172,24 @@ Unless `exact`, it ends at a block that is being evicted or replaced, as a resto
 never waits for an owner that has failed.)");
   calls.def("restore", &with_keys<&Client::restore>, "keys"_a, timeout_argument(),
             "Views of the longest saved prefix, or as much as came in time and fits the budget.");
-  calls.def("restore_into", &with_buffers<&Client::restore_into, MutableByteSpan>, "keys"_a,
+  calls.def("restore_into", &with_buffers<&Client::restore_into>, "keys"_a,
             "buffers"_a, timeout_argument(),
             "Copies the longest saved prefix to `buffers`, and gives its blocks' sizes.");
   for (const char* name : {"save", "save_from"}) {
-    calls.def(name, &with_buffers<&Client::save_from, ByteSpan>, "keys"_a, "blocks"_a,
-              timeout_argument(), "Puts a chain, each block if absent. None or an Error for each.");
+    calls.def(name, &save, "keys"_a, "blocks"_a, timeout_argument(), nb::kw_only(), "patience"_a = nb::none(),
+              R"(Puts a chain, each block if absent. None or an Error for each.
+
+All are Refused at once if they would stand in line behind this host's other writes for more than
+`patience` seconds, which by default is a sixteenth of the timeout.)");
   }
+  calls.def("save_wait", &save_wait, timeout_argument(),
+            "For how many seconds a save would stand in line now. It takes no message.");
 }
 
 void bind_batches(nb::class_<Calls>& calls) {
   calls.def("get_many", &with_keys<&Client::get_many>, "keys"_a, timeout_argument(),
             "A View, None or an Error for each key.");
-  calls.def("get_many_into", &with_buffers<&Client::get_many_into, MutableByteSpan>, "keys"_a,
+  calls.def("get_many_into", &with_buffers<&Client::get_many_into>, "keys"_a,
             "buffers"_a, timeout_argument(),
             "Copies values to `buffers`. The value's size, None or an Error for each key.");
   calls.def("contains_many", &looking_up<&Client::contains_many>, "keys"_a, timeout_argument(),

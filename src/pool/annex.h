@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/format.h"
 
 namespace poolkv::pool {
@@ -16,6 +17,7 @@ struct Annex {
   FormatRange formats;                      // Of protocol/worker.h.
   std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
   std::atomic<uint64_t> fences = 0;         // Of any owner, that this one has heard of.
+  std::atomic<Duration> save_wait{};        // For which a save would stand in line now.
 };
 
 inline constexpr uint64_t kAnnexBytes = 4 * kKiB;

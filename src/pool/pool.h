@@ -37,6 +37,7 @@ class Pool final : public SharedIndexWriter {
   void unpublish(const Digest& key) override;
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override;
   void show_fences(uint64_t count) override { annex().fences = count; }
+  void show_save_wait(Duration wait) override { annex().save_wait = wait; }
   void lend(WorkerId worker, SlotId slot) override;
   bool is_leased(SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;

@@ -84,6 +84,7 @@ inline Incarnation sender_of(const PeerNote& note) {
   const Overloaded sender{
       [](const Store& store) { return store.value.id.writer; },
       [](const Stored& stored) { return stored.sender; },
+      [](const Storing& storing) { return storing.sender; },
       [](const Probe& probe) { return probe.sender; },
       [](const Leaving& leaving) { return leaving.sender; },
       [](const Staying& staying) { return staying.sender; },

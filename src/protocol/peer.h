@@ -24,6 +24,14 @@ struct Stored {
   Incarnation sender{};
 };
 
+// Answers a Store that is sent again: I have room for the value, and am still pulling it.
+struct Storing {
+  static constexpr Format kSince = Format::k11;
+
+  WriteId value;
+  Incarnation sender{};
+};
+
 // From the writer: no commit names your copy, and none ever will.
 struct Discard {
   WriteId value;
@@ -84,6 +92,6 @@ struct Staying {
 };
 
 using PeerNote =
-    std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving, Staying>;
+    std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving, Staying, Storing>;
 
 }  // namespace poolkv::protocol

@@ -119,6 +119,7 @@ struct Lent {
 struct UnlessSaved {
   std::vector<Digest> keys;  // One for each size.
   Time search_until;         // Keys that are still in doubt then get their room.
+  Duration patience{};       // It is shed if it would stand in line for longer. Zero for never.
 
   bool operator==(const UnlessSaved&) const = default;
 };

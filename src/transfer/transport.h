@@ -93,6 +93,8 @@ class Transport {
 
   // Ends in exactly one `on_pulled`. After that, `into` is never written.
   virtual void pull(const Pull& pull) = 0;
+  // Ends the pull soon, and its source sends no more. It may yet end in any other way.
+  virtual void withdraw(PullId id) = 0;
   // Ends the pull if its source has sent nothing at all since it was asked, though it has had four
   // round trips to. Otherwise it does nothing.
   virtual void withdraw_if_unheard(PullId id) = 0;

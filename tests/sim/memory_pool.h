@@ -57,6 +57,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   }
   void show_fences(uint64_t count) override { fences_ = count; }
   void lend(WorkerId worker, SlotId slot) override { kept_->leases.emplace(slot, worker); }
+  void show_save_wait(Duration /*wait*/) override {}
   bool is_leased(SlotId slot) const override {
     const auto lease = kept_->leases.lower_bound({slot, WorkerId{}});
     return lease != kept_->leases.end() && lease->first == slot;

@@ -361,10 +361,14 @@ void OwnerProcess::send_ask(OwnerProcess& source, const transfer::Route& route,
   });
 }
 
+void OwnerProcess::withdraw(PullId id) {
+  after(10us, [this, id] { end_pull(id, PullResult::kWithdrawn); });
+}
+
 // A source that is only waiting for the bytes may have said so.
 void OwnerProcess::withdraw_if_unheard(PullId id) {
   if (world_.chance(0.8)) {
-    after(10us, [this, id] { end_pull(id, PullResult::kWithdrawn); });
+    withdraw(id);
   }
 }
 

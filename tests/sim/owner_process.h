@@ -111,6 +111,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_fleet_replaced(const protocol::Affiliation& successor) override;
 
   void pull(const transfer::Pull& pull) override;
+  void withdraw(transfer::PullId id) override;
   void withdraw_if_unheard(transfer::PullId id) override;
   void serve(transfer::ServeId id, Extent from) override;
   void decline(transfer::ServeId id) override;

@@ -29,6 +29,8 @@ _RESTING_AFTER = {
     "write": ("lookup", "load", "write"),
 }
 _REST_SECONDS = 1.0
+# No save begins that would stand in line for more than this share of its timeout.
+_LINE_SHARE = 0.25
 _MAX_KEY_BYTES = 1024
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
 
@@ -180,11 +182,25 @@ class BlockCache:
 
         return self._ask("load", read, deadline, [False] * len(names))
 
+    def has_credit(self) -> bool:
+        """Whether a save should begin. Ask before staging or queueing it. Never waits."""
+        client = self._client
+        try:
+            wait = client.save_wait(timeout=0) if client else 0
+        except poolkv.Error:
+            return True  # The save itself finds the owner again, or fails.
+        if is_behind := wait > self.timeout * _LINE_SHARE:
+            self._warn(poolkv.Refused(f"overloaded: this host's saves are {wait:.1f} s behind"))
+        return not is_behind
+
     def save(
         self, names: Sequence[Name], blocks: Sequence[Block], deadline: Deadline
     ) -> list[bool]:
+        """It stands in line until its deadline, since a save that has begun is worth finishing."""
+
         def write(store: poolkv.Client) -> list[bool]:
-            return self._succeeded(store.save(self._keys(names), blocks, deadline.left()))
+            left = deadline.left()
+            return self._succeeded(store.save(self._keys(names), blocks, left, patience=left))
 
         return self._ask("write", write, deadline, [False] * len(names))
 

@@ -14,15 +14,33 @@ from poolkv.integrations._fork import renew_after_fork
 
 Tag = TypeVar("Tag")
 
+MOST_SAVES_PER_THREAD = 64
+"""Waiting or under way. Each keeps some of the engine's memory."""
+
+
+class _Crew:
+    def __init__(self, threads: int, name: str) -> None:
+        self.threads = ThreadPoolExecutor(threads, name)
+        self._jobs: list[Future[None]] = []
+
+    def unfinished(self) -> list[Future[None]]:
+        self._jobs = [job for job in self._jobs if not job.done()]
+        return self._jobs
+
+    def submit(self, run: Callable[[], None]) -> None:
+        self.unfinished().append(self.threads.submit(run))
+
 
 class Jobs(Generic[Tag]):
     """A job gives back its tag and a flag for each of its keys. One thread at a time may submit."""
 
-    _running: list[Future[None]]
+    _others: _Crew
+    _saves: _Crew  # Apart, so that no load or lookup waits behind a save that stands in line.
     _finished: queue.SimpleQueue[tuple[Tag, list[bool]]]
 
-    def __init__(self, threads: int) -> None:
+    def __init__(self, threads: int, has_credit: Callable[[], bool]) -> None:
         self._thread_count = threads
+        self._has_credit = has_credit
         self.fd = _new_eventfd()
         """Readable while `take_finished` has something to give."""
         self._start()
@@ -37,17 +55,20 @@ class Jobs(Generic[Tag]):
             self._start()
 
     def submit(self, tag: Tag, key_count: int, call: Callable[[], list[bool]]) -> None:
-        def run() -> None:
-            flags = [False] * key_count
-            try:
-                flags = call()
-            except Exception:
-                logging.getLogger("poolkv").exception("a job failed")
-            self._finished.put((tag, flags))
-            os.eventfd_write(self.fd, 1)
+        self._others.submit(lambda: self._run(tag, key_count, call))
 
-        self._running = [job for job in self._running if not job.done()]
-        self._running.append(self._threads.submit(run))
+    def submit_save(self, tag: Tag, key_count: int, call: Callable[[], list[bool]]) -> None:
+        """It fails untried if too many wait, or if the host has no credit now or at its turn."""
+        shed = [False] * key_count
+
+        def save() -> list[bool]:
+            return call() if self._has_credit() else shed
+
+        has_room = len(self._saves.unfinished()) < MOST_SAVES_PER_THREAD * self._thread_count
+        if has_room and self._has_credit():
+            self._saves.submit(lambda: self._run(tag, key_count, save))
+        else:
+            self._run(tag, key_count, shed.copy)
 
     def take_finished(self) -> list[tuple[Tag, list[bool]]]:
         with suppress(BlockingIOError):
@@ -55,17 +76,27 @@ class Jobs(Generic[Tag]):
         return [self._finished.get_nowait() for _ in range(self._finished.qsize())]
 
     def wait_for_all(self) -> None:
-        wait(self._running)
+        wait(self._others.unfinished() + self._saves.unfinished())
 
     def close(self) -> None:
-        self._threads.shutdown()
+        self._others.threads.shutdown()
+        self._saves.threads.shutdown()
         if self.fd >= 0:
             os.close(self.fd)
             self.fd = -1
 
+    def _run(self, tag: Tag, key_count: int, call: Callable[[], list[bool]]) -> None:
+        flags = [False] * key_count
+        try:
+            flags = call()
+        except Exception:
+            logging.getLogger("poolkv").exception("a job failed")
+        self._finished.put((tag, flags))
+        os.eventfd_write(self.fd, 1)
+
     def _start(self) -> None:
-        self._threads = ThreadPoolExecutor(self._thread_count, thread_name_prefix="poolkv")
-        self._running = []
+        self._others = _Crew(self._thread_count, "poolkv")
+        self._saves = _Crew(self._thread_count, "poolkv-save")
         self._finished = queue.SimpleQueue()
 
 

@@ -127,7 +127,7 @@ class PoolKVStorage(HiCacheStorage):
     def batch_set_v2(
         self, transfers: list[PoolTransfer], extra_info: Any = None
     ) -> dict[str, list[bool]]:
-        return self._move(transfers, self._cache.save)
+        return self._move(transfers, self._cache.save if self._cache.has_credit() else _shed)
 
     # Without `interface_v1`, SGLang makes a flat copy of each page, in another order of bytes.
     # Turning it on saves that copy, which was not measured. It is off only because that is
@@ -157,6 +157,8 @@ class PoolKVStorage(HiCacheStorage):
         target_locations: Any = None,
         target_sizes: Any = None,
     ) -> bool:
+        if not self._cache.has_credit():
+            return False
         return all(self._move_flat(keys, [page.contiguous() for page in values], self._cache.save))
 
     def _names(self, keys: list[str], pool_name: str = PoolName.KV) -> list[str]:
@@ -178,6 +180,10 @@ class PoolKVStorage(HiCacheStorage):
         blocks: list[Block] = [[page] for page in pages]
         names = self._names(keys)
         return move(names, blocks, Deadline(self._cache.timeout)) if names else [False] * len(keys)
+
+
+def _shed(names: list[str], _blocks: list[Block], _deadline: Deadline) -> list[bool]:
+    return [False] * len(names)
 
 
 def _refuse_partial_pages(pool: Any) -> None:

@@ -98,7 +98,7 @@ class PoolKVTier(SecondaryTierManager):
         self._cache = BlockCache(**settings)
         log_facts(namespace=self._cache.namespace, values={"format": self._format})
         self._lookups = _Lookups(tier_type, self._contains)
-        self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads)
+        self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads, self._cache.has_credit)
         renew_after_fork(self)
 
     def renew(self) -> None:
@@ -190,7 +190,8 @@ class PoolKVTier(SecondaryTierManager):
             blocks: list[Block] = [[self._primary_kv_view[chunk : chunk + 1]] for chunk in chunks]
             return move(names, blocks, deadline) if is_in_pool else [False] * len(keys)
 
-        self._jobs.submit((job, keys), len(keys), transfer)
+        submit = self._jobs.submit if job.is_promotion else self._jobs.submit_save
+        submit((job, keys), len(keys), transfer)
 
     def _finish(self, job: TransferJob, keys: list[OffloadKey], flags: list[bool]) -> JobResult:
         self._transfers.discard(job.job_id)

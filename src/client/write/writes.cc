@@ -17,11 +17,14 @@ using namespace client;
 // then leaves time to write to the others.
 constexpr int kSearchShare = 4;
 
+// A save is shed if it would stand in line for longer than this share of its time.
+const int kLineShare = getenv("LINE") ? atoi(getenv("LINE")) : 16;
+
 // With `search_until`, values that are there already get no room.
 std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
                                                 std::span<const size_t> sizes,
                                                 std::span<const size_t> window, Deadline& deadline,
-                                                std::optional<Time> search_until = {}) {
+                                                std::optional<Time> search_until = {}, Duration patience = {}) {
   protocol::Reserve request;
   std::vector<Digest> digests;
   for (const size_t index : window) {
@@ -29,7 +32,7 @@ std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
     digests.push_back(owner.digest(keys[index]));
   }
   if (search_until) {
-    request.unless_saved = protocol::UnlessSaved{digests, *search_until};
+    request.unless_saved = protocol::UnlessSaved{digests, *search_until, patience};
   }
   return ask_for_room(owner, std::move(request), digests, deadline);
 }
@@ -60,6 +63,7 @@ class PutBatch {
   PutBatch(Connection& connection, Keys keys, std::vector<Pieces> values, Timeout timeout);
 
   std::vector<Result<>> run(PutOptions options, bool is_chain) &&;
+  std::vector<Result<>> save(SaveOptions options) &&;
 
  private:
   std::vector<size_t> take_window(Attachment& owner, Commits& commits);
@@ -71,6 +75,7 @@ class PutBatch {
   std::vector<size_t> sizes_;
   Deadline deadline_;
   std::optional<Time> search_until_;
+  Duration patience_{};  // See UnlessSaved.
   std::vector<Result<>> results_;  // Of a put that is still waiting: why it has not been made.
   std::deque<size_t> waiting_;
 };
@@ -107,6 +112,11 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
   return std::move(results_);
 }
 
+std::vector<Result<>> PutBatch::save(SaveOptions options) && {
+  patience_ = std::max<Duration>(options.patience.value_or(deadline_.left() / kLineShare), 1ns);
+  return std::move(*this).run({.if_absent = true}, /*is_chain=*/true);
+}
+
 // Leaves half of the budget to the worker's other threads, if it can.
 std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
   const uint64_t share = owner.limits().budget_bytes / 2;
@@ -126,10 +136,17 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
 
 void PutBatch::put_window(Attachment& owner, Commits& commits) {
   const std::vector<size_t> window = take_window(owner, commits);
-  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_, search_until_);
+  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_, search_until_, patience_);
   if (!rooms) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;
+  }
+  // A save is shed as a whole, and only before it has begun.
+  if (std::exchange(patience_, {}) > 0s &&
+      rooms->front().why_none == protocol::WriteOutcome::kOverloaded) {
+    for (const size_t index : std::exchange(waiting_, {})) {
+      results_[index] = rooms->front().slot.error();
+    }
   }
   std::vector<Filling> fillings;
   for (size_t i = 0; i < window.size(); ++i) {
@@ -195,14 +212,26 @@ std::vector<Result<>> Client::put_many_from(Keys keys, std::span<const Gather> v
 }
 
 std::vector<Result<>> Client::save(Keys keys, std::span<const ByteSpan> blocks, Timeout timeout) {
-  return PutBatch(*connection_, keys, as_pieces(blocks), timeout)
-      .run({.if_absent = true}, /*is_chain=*/true);
+  return PutBatch(*connection_, keys, as_pieces(blocks), timeout).save({});
 }
 
 std::vector<Result<>> Client::save_from(Keys keys, std::span<const Gather> blocks,
                                         Timeout timeout) {
-  return PutBatch(*connection_, keys, as_pieces(blocks), timeout)
-      .run({.if_absent = true}, /*is_chain=*/true);
+  return save_from(keys, blocks, SaveOptions(), timeout);
+}
+
+std::vector<Result<>> Client::save_from(Keys keys, std::span<const Gather> blocks,
+                                        SaveOptions options, Timeout timeout) {
+  return PutBatch(*connection_, keys, as_pieces(blocks), timeout).save(options);
+}
+
+Result<Timeout> Client::save_wait(Timeout timeout) {
+  Deadline deadline(timeout);
+  const Result<AttachmentGuard> owner = connection_->acquire(deadline);
+  if (!owner) {
+    return owner.error();
+  }
+  return (*owner)->annex().save_wait.load();
 }
 
 Result<Slot> Client::reserve(Key key, size_t size, Timeout timeout) {

@@ -41,8 +41,9 @@ add_library(poolkv_owner_core STATIC
   read/sender.cc
   write/shard_writes.cc
   copies/allocation_queue.cc
+  write/save_credit.cc
+  write/twins.cc
   write/verifier.cc
-  write/write_window.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree
                                                absl::flat_hash_map absl::inlined_vector)

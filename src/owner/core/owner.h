@@ -96,6 +96,8 @@ class Owner {
   Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
   Inheritance inheritance_{context_, copies_};
+  SaveCredit credit_{context_, links_};
+  Twins twins_{context_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, fleet_, copies_};
@@ -112,11 +114,10 @@ class Owner {
   Lender lender_{context_, fleet_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_};
   ExistingValues existing_{context_, copies_, lookups_, verifier_};
-  WriteWindow window_{context_, links_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
-  Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_, existing_};
+  Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, credit_, twins_, existing_};
   Puts puts_{context_,      fleet_,  placer_, copies_, existing_,
-             reservations_, window_, writes_, auditor_};
+             reservations_, credit_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_, links_,    fleet_,   copies_,  fetcher_,

@@ -203,14 +203,18 @@ void Puller::carry_out(const Post& post) {
 
 void Puller::carry_out(const Withdrawal& withdrawal) {
   const auto found = pulls_.find(withdrawal.pull);
-  if (found == pulls_.end() || found->second.links.empty()) {
+  if (found == pulls_.end()) {
     return;
   }
   Progress& progress = found->second;
+  progress.is_unwanted |= !withdrawal.if_unheard;
+  if (progress.links.empty()) {
+    return;
+  }
   PullLink& link = *progress.links.front();
-  if (progress.source->last_heard() <= progress.started && !link.is_connecting() &&
+  if (progress.is_unwanted || (progress.source->last_heard() <= progress.started && !link.is_connecting() &&
       Clock::now() - progress.started >= kRoundTripsToAnswer * link.round_trip() &&
-      !progress.source->is_receiver_behind()) {
+      !progress.source->is_receiver_behind())) {
     abandon(progress, PullResult::kWithdrawn);
   }
 }
@@ -224,7 +228,9 @@ void Puller::ask_more() {
       if (progress.unasked == 0) {
         lane.backlog.pop_front();
       }
-      if (progress.source->is_silent(patience_for(progress))) {
+      if (progress.is_unwanted) {
+        abandon(progress, PullResult::kWithdrawn);
+      } else if (progress.source->is_silent(patience_for(progress))) {
         abandon(progress, PullResult::kUnreachable);
       }
     }

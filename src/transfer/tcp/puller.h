@@ -22,6 +22,7 @@ struct Warm {
 
 struct Withdrawal {
   PullId pull{};
+  bool if_unheard = false;
 };
 
 struct LoanAsks {
@@ -61,6 +62,7 @@ class Puller : private PullLink::Listener {
     uint32_t unasked = 0;
     uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
     PullResult result = PullResult::kComplete;
+    bool is_unwanted = false;  // It ends with its next piece, since only a link can say so.
     absl::InlinedVector<std::shared_ptr<PullLink>, 2> links;  // One for each piece under way.
   };
 

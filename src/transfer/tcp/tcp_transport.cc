@@ -25,7 +25,10 @@ class Tcp : public TcpTransport {
     needs_ticks_ = true;
   }
 
-  void withdraw_if_unheard(PullId id) override { puller_.order(Withdrawal{id}); }
+  void withdraw(PullId id) override { puller_.order(Withdrawal{id}); }
+  void withdraw_if_unheard(PullId id) override {
+    puller_.order(Withdrawal{id, /*if_unheard=*/true});
+  }
 
   std::vector<SpareLink> set_aside(const Peer& source, Urgency urgency, size_t count) override {
     return puller_.set_aside(source, urgency, count);

@@ -99,6 +99,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     POOLKV_CHECK(raw(shard) <= kShards);
   }
   void show_fences(uint64_t count) override { fences = count; }
+  void show_save_wait(Duration wait) override { save_wait = wait; }
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
@@ -114,6 +115,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_in_pool(pull.into);
     POOLKV_CHECK(pull.into.size == pull.value.size);
     if (std::exchange(rig.holds_next_pull_, false)) {
+      held_pulls.insert(pull.id);
       return;
     }
     if (const auto failure = std::exchange(rig.next_failure_, std::nullopt)) {
@@ -134,6 +136,11 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     end_pull(id, transfer::PullResult::kComplete);
   }
   void withdraw_if_unheard(transfer::PullId /*id*/) override {}
+  void withdraw(transfer::PullId id) override {
+    if (held_pulls.erase(id) > 0) {
+      later([=, this] { core.on_pulled(id, transfer::PullResult::kWithdrawn, rig.now_); });
+    }
+  }
   void decline(transfer::ServeId id) override {
     serving_workers.erase(id);
     end_pull(id, transfer::PullResult::kDeclined);
@@ -244,11 +251,13 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   size_t misreads = 0;
   transfer::ServeId next_ask{1};
   std::map<transfer::ServeId, std::pair<Node*, transfer::PullId>> askers;
+  std::set<transfer::PullId> held_pulls;
   protocol::LoanId last_loan{};
   // With the asks that each has carried.
   std::map<protocol::LoanId, std::vector<std::pair<Node*, transfer::ServeId>>> lent_links;
   std::set<transfer::ServeId> serving_workers;
   uint64_t fences = 0;
+  Duration save_wait{};
   std::optional<protocol::WorkerReply> last_reply;
   owner::Owner core;
 };
@@ -331,6 +340,10 @@ size_t Rig::pieces_kept_for_workers() const {
 
 uint64_t Rig::fences(size_t host) const {
   return nodes_.at(host)->fences;
+}
+
+Duration Rig::save_wait(size_t host) const {
+  return nodes_.at(host)->save_wait;
 }
 
 bool Rig::is_replaced(size_t host) const {

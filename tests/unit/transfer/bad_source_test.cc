@@ -82,6 +82,15 @@ TEST_F(BadSourceTest, IsStoppedAndAPullThatItHasNotBegunIsWithdrawn) {
   EXPECT_EQ(receiver_.result_of(begun), PullResult::kComplete);
 }
 
+TEST_F(BadSourceTest, IsSlowAndAPullThatNobodyWantsEndsInItsMidst) {
+  const Pull unwanted = pull();
+  RawPeer source = accept();
+  begin_chunk(source, content_.size());
+  source.write(ByteSpan(content_).subspan(1));
+  receiver_.withdraw(unwanted);
+  EXPECT_EQ(receiver_.result_of(unwanted), PullResult::kWithdrawn);
+}
+
 TEST_F(BadSourceTest, IsStoppedAndOnlyImpatientPullsGiveUp) {
   const Pull patient = pull();
   EXPECT_EQ(receiver_.result_of(pull(25ms)), PullResult::kUnreachable);

@@ -100,6 +100,10 @@ void TestOwner::warm(const Peer& source, Urgency urgency) {
   locked([&] { transport_->warm(source, urgency); });
 }
 
+void TestOwner::withdraw(const Pull& pull) {
+  locked([&] { transport_->withdraw(pull.id); });
+}
+
 void TestOwner::withdraw_if_unheard(const Pull& pull) {
   locked([&] { transport_->withdraw_if_unheard(pull.id); });
 }

@@ -45,6 +45,7 @@ class TestOwner : private TransportEvents {
 
   Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
             Duration patience = 60s, Duration patience_if_busy = {});
+  void withdraw(const Pull& pull);
   void withdraw_if_unheard(const Pull& pull);
   void post(const Peer& to, ByteSpan note);
   void warm(const Peer& source, Urgency urgency);

@@ -33,6 +33,7 @@ class _Direction:
     threads: ThreadPoolExecutor
     batch_bytes: int
     max_queued_seconds: float
+    may_begin: Callable[[], bool] = lambda: True
 
 
 class Mover:
@@ -61,7 +62,7 @@ class Mover:
         savers = ThreadPoolExecutor(threads, "poolkv-save", device.use_in_this_thread)
         self._loading = _Direction(self._pages.load, loaders, LOAD_BATCH_BYTES, math.inf)
         # Saves that queue behind a silent store would hold their pages for many timeouts.
-        self._saving = _Direction(self._pages.save, savers, SAVE_BATCH_BYTES, cache.timeout)
+        self._saving = _Direction(self._pages.save, savers, SAVE_BATCH_BYTES, cache.timeout, cache.has_credit)
 
     def load(self, values: list[Value]) -> Future[list[Value]]:
         return self._start(self._loading, values)
@@ -134,10 +135,13 @@ class _Transfer:
         if self._under_way == 0:
             self.rest.set_result(self._values[self._first_failed :])
 
+    def _may_begin(self) -> bool:
+        return self._begin_by.left() > 0 and self._direction.may_begin()
+
     def _run(self, batch: list[int]) -> None:
         moved = 0
         try:
-            if (self._has_begun or self._begin_by.left()) and batch[0] < self._first_failed:
+            if batch[0] < self._first_failed and (self._has_begun or self._may_begin()):
                 self._has_begun = True
                 values = [self._values[index] for index in batch]
                 moved = self._direction.move(values, Deadline(self._timeout))

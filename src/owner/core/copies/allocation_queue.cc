@@ -74,7 +74,9 @@ bool AllocationQueue::allocate(Copy& copy) {
 
 // The waiter holds its copy, and so does a fetch. Any further hold is of someone who wants it.
 bool AllocationQueue::is_wanted(const Waiter& waiter) const {
-  return waiter.copy->holds > (waiter.is_fetch ? 2 : 1) && context_.now < waiter.deadline;
+  const bool has_user = waiter.is_fetch ? waiter.copy->holds > 2
+ : waiter.copy->holds > 1 && !waiter.copy->ended;
+  return has_user && context_.now < waiter.deadline;
 }
 
 // Leases that are in the way look as lasting as pins, but those on fresh blocks are soon released.

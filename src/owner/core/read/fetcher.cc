@@ -53,11 +53,22 @@ void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
   }
 }
 
+void Fetcher::cancel(const Copy& copy) {
+  const auto found = fetches_.find(copy.slot);
+  if (found != fetches_.end() && !found->second.has_readers && copy.extent) {
+    context_.transport.withdraw(found->second.pull);
+  }
+}
+
 void Fetcher::on_pulled(transfer::PullId id, PullResult result, transfer::PullTimes times) {
   const SlotId slot = pulls_.extract(id).mapped();
   Fetch& fetch = fetches_.at(slot);
   fetch.copy->fetch_connecting += times.connecting;
   const Incarnation source = fetch.attempts.source().incarnation;
+  if (result == PullResult::kWithdrawn && fetch.copy->ended) {
+    finish(slot, FetchResult::kNoSource);
+    return;
+  }
   if (is_fenced_off(fetch)) {
     fetch.attempts = plan(*fetch.copy);  // The others were given up before this get came.
     pull_next(fetch);
@@ -166,7 +177,7 @@ void Fetcher::pull_next(Fetch& fetch) {
   if (!budget_.allows_retry()) {
     fetch.attempts.slow_down();
   }
-  last_pull_ = successor(last_pull_);
+  fetch.pull = last_pull_ = successor(last_pull_);
   pulls_[last_pull_] = copy.slot;
   context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
                            fetch.urgency, fetch.attempts.patience(),

@@ -30,6 +30,8 @@ class Fetcher {
              const OnlyFrom& only_from = {});
   // From this peer alone, which the fleet may not have heard of yet.
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
+  // For a copy that has ended. Its fetch soon fails, unless a reader has joined it.
+  void cancel(const Copy& copy);
 
   void on_pulled(transfer::PullId id, transfer::PullResult result, transfer::PullTimes times);
 
@@ -42,6 +44,7 @@ class Fetcher {
     Hold copy;
     transfer::Urgency urgency{};
     Attempts attempts;
+    transfer::PullId pull{};  // Its latest, if any.
     bool is_from_quorum = false;
     bool has_readers = false;
     OnlyFrom only_from;  // What all its readers allow.

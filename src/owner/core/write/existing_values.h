@@ -22,9 +22,6 @@ class ExistingValues {
   using Search = std::shared_ptr<OnVerdict>;  // Destroying it cancels it.
   using Sifted = std::function<void(const std::vector<bool>& is_verified)>;
 
-  // A longer one waits for a silent shard or holder, and must not keep the write window full.
-  static constexpr Duration kUsualSearch = 20ms;
-
   ExistingValues(Context& context, Copies& copies, Lookups& lookups, Verifier& verifier)
       : context_(context), copies_(copies), lookups_(lookups), verifier_(verifier) {}
 

@@ -8,7 +8,14 @@ using protocol::WriteOutcome;
 
 namespace {
 
-constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
+// A target is reminded after this, and is silent if it has not answered by the next reminder. Those
+// come ever further apart, so that a busy fleet is not made busier.
+constexpr Duration kFirstPatience = 150ms;
+// A longer search waits for a silent shard or holder.
+constexpr Duration kUsualSearch = 20ms;
+// A put that waits for longer is held up by a fault, and not by load. It then gives its credit back,
+// or one shard or key would stop the writes to all.
+constexpr Duration kUsualDecision = 250ms;
 constexpr size_t kMostTargets = 16;
 constexpr Duration kLeastPauseBetweenLooks = 50ms;
 // Time enough for a failed holder to be called silent, and for its copy to be made again.
@@ -34,7 +41,7 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
   }
   for (size_t index = 0; index < receipts.size(); ++index) {
     const protocol::FilledSlot& filled = request.slots[index];
-    const Hold copy = reservations_.take(worker, filled.slot);
+    auto [copy, claim] = reservations_.take(worker, filled.slot);
     ++context_.counters.puts;
     if (!copy || !copy->extent || writes_.is_overloaded(filled.key)) {
       ++context_.counters.refused_puts;
@@ -46,17 +53,17 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     copy->was_filled_in_place = *filled.was_in_place;
     Put& put =
         add({.copy = copy,
-             .share = window_.take(copy->value.size),
+             .share = credit_.take_to_send(copy->value.size),
+             .claim = std::move(claim),
              .receipt = receipts[index],
              .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
              .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
-    if (request.if_absent && !request.pin && !copy->was_sifted && window_.has_line()) {
+    if (request.if_absent && !request.pin && !copy->was_sifted && credit_.has_line()) {
       look_first(put);
     } else {
       place(put);
     }
-    existing_.on_written(filled.key);
   }
 }
 
@@ -74,7 +81,7 @@ Puts::Put& Puts::add(Put fresh) {
 // A caller who fills slots says `if_absent` only now. Writers that are behind save much that others
 // have saved meanwhile, and to send it would put them further behind: see journal/overload.md.
 void Puts::look_first(Put& put) {
-  const Deadline soon{context_.now + ExistingValues::kUsualSearch};
+  const Deadline soon{context_.now + kUsualSearch};
   existing_.sift({&put.commit.value.key, 1}, soon, [this, id = put.id()](const auto& is_there) {
     if (const auto found = puts_.find(id); found != puts_.end()) {
       is_there.front() ? give_up(found->second, WriteOutcome::kAlreadyThere) : place(found->second);
@@ -140,6 +147,7 @@ void Puts::start_again(WriteId id) {
   value.id = writes_.begin(value.key);
   copies_.seal(*last.copy, value);
   Put& put = add({.copy = last.copy,
+                  .claim = std::move(last.claim),
                   .receipt = last.receipt,
                   .commit = {.value = value, .pin = last.commit.pin, .if_absent = true},
                   .deadline = last.deadline,
@@ -149,8 +157,8 @@ void Puts::start_again(WriteId id) {
 }
 
 void Puts::place(Put& put) {
-  put.share = window_.take(put.commit.value.size);
-  put.patience = kFirstPatience;
+  put.share = credit_.take_to_send(put.commit.value.size);
+  put.waited = {};
   Run own;  // If its worker has gone.
   const WorkerId worker = put.deadline.worker;
   Run& run = runs_.contains(worker) ? runs_.at(worker) : own;
@@ -184,18 +192,27 @@ void Puts::join(Run& run, Put& put) {
   }
 }
 
-void Puts::on_stored(const protocol::Stored& stored) {
-  const Incarnation sender = stored.sender;
-  fleet_.trust(sender);
-  const auto found = puts_.find(stored.value);
+Puts::Target* Puts::awaited(WriteId id, Incarnation owner) {
+  const auto found = puts_.find(id);
   if (found == puts_.end() || found->second.submitted) {
-    return;
+    return nullptr;
   }
-  Put& put = found->second;
-  const auto target = std::ranges::find(put.targets, sender, &Target::owner);
-  if (target != put.targets.end() && target->standing != Standing::kOut) {
+  std::vector<Target>& targets = found->second.targets;
+  const auto target = std::ranges::find(targets, owner, &Target::owner);
+  return target != targets.end() && target->standing != Standing::kOut ? &*target : nullptr;
+}
+
+void Puts::on_stored(const protocol::Stored& stored) {
+  fleet_.trust(stored.sender);
+  if (Target* target = awaited(stored.value, stored.sender)) {
     target->standing = stored.ok ? Standing::kStored : Standing::kOut;
-    advance(put);
+    advance(puts_.at(stored.value));
+  }
+}
+
+void Puts::on_storing(const protocol::Storing& storing) {
+  if (Target* target = awaited(storing.value, storing.sender)) {
+    target->is_heard = true;
   }
 }
 
@@ -311,22 +328,32 @@ void Puts::send_store(const Put& put, Incarnation target) {
 }
 
 void Puts::remind_later(Put& put) {
-  put.reminder = context_.alarms.set(context_.now + put.patience, [this, &put] { remind(put); });
-  put.patience *= 2;
+  const Duration pause = std::max(put.waited, kFirstPatience);
+  put.waited += pause;
+  put.reminder = context_.alarms.set(context_.now + pause, [this, &put] { remind(put); });
 }
 
+// One that is still pulling keeps its place. Another target would only share the same full link.
 void Puts::remind(Put& put) {
-  put.share = window_.take_while_waiting(put.commit.value.size);  // The others may lack room.
+  bool is_flowing = false;
   for (Target& target : put.targets) {
     if (target.standing != Standing::kAsked && target.standing != Standing::kSlow) {
       continue;
     }
-    target.standing = fleet_.is_live(target.owner) ? Standing::kSlow : Standing::kOut;
-    if (target.standing == Standing::kSlow) {
-      fleet_.suspect(target.owner);
-      send_store(put, target.owner);
+    if (!fleet_.is_live(target.owner)) {
+      target.standing = Standing::kOut;
+      continue;
     }
+    if (std::exchange(target.is_heard, false)) {
+      is_flowing = true;
+    } else {
+      target.standing = Standing::kSlow;
+      fleet_.suspect(target.owner);
+    }
+    send_store(put, target.owner);
   }
+  const uint32_t size = put.commit.value.size;  // The silent ones may lack room.
+  put.share = is_flowing ? credit_.take_to_send(size) : credit_.take_to_wait(size);
   remind_later(put);
   advance(put);
 }
@@ -345,9 +372,10 @@ void Puts::submit(Put& put) {
     put.offer = Offer(put.copy);
   }
   put.submitted = true;
-  put.share = {};
-  put.reminder = {};
   const protocol::Value& value = put.commit.value;
+  static const bool hold = !getenv("NOHOLD");
+  const Duration held = writes_.is_failing_over(value.key) || !hold ? 0s : kUsualDecision;
+  put.reminder = context_.alarms.set(context_.now + held, [this, &put] { repay(put); });
   writes_.submit(value.key, value.id, put.commit, [this, id = value.id](WriteOutcome outcome) {
     if (outcome == WriteOutcome::kKeyTaken) {
       existing_.on_key_taken();
@@ -356,6 +384,12 @@ void Puts::submit(Put& put) {
       finish(id, outcome);
     }
   });
+}
+
+void Puts::repay(Put& put) {
+  if (std::exchange(put.share, {})) {
+    credit_.note_delivered(put.commit.value.size);
+  }
 }
 
 void Puts::give_up(Put& put, WriteOutcome reason) {
@@ -371,6 +405,10 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
   auto entry = puts_.extract(id);
   Put& put = entry.mapped();
   put.receipt.answer(outcome);
+  if (put.submitted) {
+    repay(put);
+  }
+  existing_.on_written(put.commit.value.key);
   if (outcome == WriteOutcome::kUnknown) {
     return;  // This owner is fenced. The other copies will ask the shard themselves.
   }

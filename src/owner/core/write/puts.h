@@ -13,19 +13,20 @@ namespace poolkv::owner {
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, ExistingValues& existing,
-       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor)
+       Reservations& reservations, SaveCredit& credit, ShardWrites& writes, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
         copies_(copies),
         existing_(existing),
         reservations_(reservations),
-        window_(window),
+        credit_(credit),
         writes_(writes),
         auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
+  void on_storing(const protocol::Storing& storing);
   void on_unreachable(Incarnation peer);
   void on_worker_gone(WorkerId worker) { runs_.erase(worker); }
   // Whether a put that is under way counts on this owner as one of its holders.
@@ -44,12 +45,13 @@ class Puts {
     std::string machine;
     protocol::ZoneId zone{};
     Standing standing{};
+    bool is_heard = true;  // Since the last reminder, or it was asked only after that.
   };
 
   struct Put {
     Hold copy;
-    WriteWindow::Share
-        share;  // While its bytes are on their way, so that no other wait stops others.
+    SaveCredit::Share share;
+    Twins::Claim claim;
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
     Deadline deadline;
@@ -57,7 +59,7 @@ class Puts {
     bool submitted = false;
     Offer offer;  // If it has been submitted with this owner among its holders.
     std::vector<Target> targets;
-    Duration patience{};
+    Duration waited{};  // For its targets, by its next reminder.
     Alarms::Handle reminder;
     ExistingValues::Search search;
     Alarms::Handle timeout;
@@ -73,6 +75,8 @@ class Puts {
   };
 
   Put& add(Put fresh);
+  // Null unless the put still waits for that owner.
+  Target* awaited(WriteId id, Incarnation owner);
 
   void look_first(Put& put);
   // A put whose key was taken goes round these until it has verified a value, or has made one.
@@ -95,6 +99,7 @@ class Puts {
   void remind_later(Put& put);
   void remind(Put& put);
   void submit(Put& put);
+  void repay(Put& put);
 
   // Ends a put that has not been sent to its shard. One that has is answered, but goes on.
   void give_up(Put& put, protocol::WriteOutcome reason);
@@ -107,7 +112,7 @@ class Puts {
   Copies& copies_;
   ExistingValues& existing_;
   Reservations& reservations_;
-  WriteWindow& window_;
+  SaveCredit& credit_;
   ShardWrites& writes_;
   Auditor& auditor_;
   std::map<WriteId, Put> puts_;

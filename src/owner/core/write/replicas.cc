@@ -28,6 +28,8 @@ void Replicas::on_store(const protocol::Store& store) {
   if (const Hold known = copies_.find(id)) {
     if (known->whole && waiting_.contains(id)) {
       answer(id, true);  // The first answer may have been lost.
+    } else if (known->extent && pulling_.contains(id) && context_.format >= Format::k11) {
+      fleet_.post(id.writer, protocol::Storing{id, context_.self});
     }
     return;
   }
@@ -136,6 +138,7 @@ void Replicas::discard(WriteId value) {
   const auto entry = waiting_.extract(value);
   if (entry && entry.mapped().copy->role == Role::kPending) {
     copies_.end(*entry.mapped().copy);
+    fetcher_.cancel(*entry.mapped().copy);
   }
 }
 

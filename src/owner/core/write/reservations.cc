@@ -6,16 +6,29 @@ using protocol::WriteOutcome;
 
 namespace {
 
-// A worker that keeps a slot for longer no longer holds the other writers back.
-constexpr Duration kTimeToFill = 20ms;
+// After these, an open slot counts only against its own worker's budget. The client fills a save's
+// at once, but on a host that is short of cores that takes 0.2 s. A caller may mean to keep others.
+constexpr Duration kTimeToFillASave = 500ms;
+constexpr Duration kTimeToFill = 100ms;
+// A longer one waits for a silent shard or holder, and gives its credit back.
+constexpr Duration kLongSearch = 100ms;
 
 }  // namespace
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
-  const uint32_t largest = message.sizes.empty() ? 0 : std::ranges::max(message.sizes);
   const auto request = std::make_shared<Request>(Request{worker, message, {message.id}});
-  window_.enter(deadline_of(worker, message), largest, [this, request](bool in_time) {
+  const Duration patience = message.unless_saved->patience;
+  if (patience > 0s && credit_.expected_wait() > patience) {
+    refuse(*request);
+  } else {
+    await_credit(request);
+  }
+}
+
+void Reservations::await_credit(const std::shared_ptr<Request>& request) {
+  const protocol::Reserve& message = request->message;
+  credit_.enter(deadline_of(request->worker, message), message.sizes, [this, request](bool in_time) {
     if (workers_.contains(request->worker)) {
       in_time ? sift(request) : refuse(*request);
     }
@@ -27,26 +40,32 @@ void Reservations::refuse(Request& request) {
   context_.counters.puts += count;
   context_.counters.refused_puts += count;
   request.reply.reservations.assign(
-      count, {window_.is_shut() ? WriteOutcome::kNoQuorum : WriteOutcome::kOverloaded});
+      count, {credit_.is_shut() ? WriteOutcome::kNoQuorum : WriteOutcome::kOverloaded});
   context_.host.reply(request.worker, request.reply);
 }
 
 void Reservations::sift(const std::shared_ptr<Request>& request) {
   const protocol::Reserve& message = request->message;
-  for (const uint32_t size : message.sizes) {
-    request->shares.push_back(window_.take(size));
-  }
-  request->sifting_is_slow = context_.alarms.set(context_.now + ExistingValues::kUsualSearch,
-                                                 [&shares = request->shares] { shares.clear(); });
+  const std::vector<Digest>& keys = message.unless_saved->keys;
   const Deadline deadline{std::min(message.unless_saved->search_until, message.deadline),
                           request->worker, message.id};
-  existing_.sift(message.unless_saved->keys, deadline, [this, request](std::vector<bool> is_there) {
-    request->shares.clear();
-    request->sifting_is_slow = {};
+  const auto try_again = [this, request] { await_credit(request); };
+  if (context_.now < deadline.at && twins_.await(keys, deadline, try_again)) {
+    return;
+  }
+  for (size_t index = 0; index < std::min(keys.size(), message.sizes.size()); ++index) {
+    request->stakes.push_back(
+        {credit_.take_to_send(message.sizes[index]), twins_.claim(keys[index])});
+  }
+  request->watch = context_.alarms.set(context_.now + kLongSearch,
+                                       [&stakes = request->stakes] { stakes.clear(); });
+  existing_.sift(keys, deadline, [this, request](std::vector<bool> is_there) {
+    request->watch = {};
     is_there.resize(request->message.sizes.size());
     if (workers_.contains(request->worker)) {
       find_room(request, is_there);
     }
+    request->stakes.clear();
   });
 }
 
@@ -62,9 +81,15 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
     protocol::Reservation& reservation = request->reply.reservations[index];
     reservation.outcome =
         is_there[index] ? WriteOutcome::kAlreadyThere : admit(account, sizes[index], copy);
+    if (is_there[index]) {
+      credit_.note_delivered(sizes[index]);
+    }
     if (!copy) {
       close_one(*request);
       continue;
+    }
+    if (index < request->stakes.size()) {
+      account.slots.at(copy->slot).stake.claim = std::move(request->stakes[index].claim);
     }
     bytes += charge_for(sizes[index]);
     copy->filler = request->worker;
@@ -86,7 +111,7 @@ void Reservations::probe_holders(uint64_t bytes) {
   }
 }
 
-Hold Reservations::take(WorkerId id, SlotId slot) {
+Reservations::Taken Reservations::take(WorkerId id, SlotId slot) {
   const auto worker = workers_.find(id);
   if (worker == workers_.end()) {
     return {};
@@ -96,7 +121,8 @@ Hold Reservations::take(WorkerId id, SlotId slot) {
     return {};
   }
   worker->second.bytes -= budget_charge(entry.mapped().copy->value.size);
-  return entry.mapped().copy;
+  worker->second.keeps_slots = false;
+  return {entry.mapped().copy, std::move(entry.mapped().stake.claim)};
 }
 
 void Reservations::on_worker_gone(WorkerId id) {
@@ -120,7 +146,7 @@ WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
     return WriteOutcome::kPoolFull;
   }
   worker.bytes += budget_charge(size);
-  worker.slots[copy->slot] = {copy, window_.take_while_waiting(size)};
+  worker.slots[copy->slot] = {copy, {credit_.take_to_wait(size)}};
   return WriteOutcome::kApplied;
 }
 
@@ -139,12 +165,20 @@ void Reservations::on_room(Request& request, size_t index, const Copy* copy) {
 }
 
 void Reservations::start_filling(WorkerId id, SlotId slot_id) {
-  const auto worker = workers_.find(id);
-  if (worker != workers_.end() && worker->second.slots.contains(slot_id)) {
-    Slot& slot = worker->second.slots.at(slot_id);
-    slot.share = window_.take(slot.copy->value.size);
-    slot.filled = context_.alarms.set(context_.now + kTimeToFill, [&slot] { slot.share = {}; });
+  const auto found = workers_.find(id);
+  if (found == workers_.end() || !found->second.slots.contains(slot_id)) {
+    return;
   }
+  Worker& worker = found->second;
+  Slot& slot = worker.slots.at(slot_id);
+  const bool is_save = slot.copy->was_sifted;
+  slot.stake.share =
+      is_save || !worker.keeps_slots ? credit_.take_to_fill(id, slot.copy->value.size) : nullptr;
+  slot.overdue = context_.alarms.set(context_.now + (is_save ? kTimeToFillASave : kTimeToFill),
+                                     [&worker, &slot] {
+                                       slot.stake = {};
+                                       worker.keeps_slots = true;
+                                     });
 }
 
 void Reservations::close_one(Request& request) {

@@ -5,41 +5,56 @@
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/allocation_queue.h"
 #include "owner/core/write/existing_values.h"
-#include "owner/core/write/write_window.h"
+#include "owner/core/write/save_credit.h"
+#include "owner/core/write/twins.h"
 #include "owner/space/placement/placer.h"
 
 namespace poolkv::owner {
 
 // Slots that workers are writing. No clock ends one: a stopped writer could still write to it.
 //
-// A request passes the window, then has its keys sifted if it is for a save, and then takes room.
+// A request waits for credit, unless it is shed. One for a save then waits for its twins, and has
+// its keys sifted. Last it takes room.
 class Reservations {
  public:
+  struct Taken {
+    Hold copy;
+    Twins::Claim claim;
+  };
+
   Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies,
-               AllocationQueue& room, WriteWindow& window, ExistingValues& existing)
+               AllocationQueue& room, SaveCredit& credit, Twins& twins, ExistingValues& existing)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
         copies_(copies),
         allocations_(room),
-        window_(window),
+        credit_(credit),
+ twins_(twins),
         existing_(existing) {}
 
   void reserve(WorkerId worker, const protocol::Reserve& message);
   // Ends the reservation. Empty if the worker has no such slot.
-  Hold take(WorkerId id, SlotId slot);
+  Taken take(WorkerId id, SlotId slot);
   void on_worker_gone(WorkerId id);
 
  private:
+  // What others may be waiting for.
+  struct Stake {
+    SaveCredit::Share share;
+    Twins::Claim claim;
+  };
+
   struct Slot {
     Hold copy;
-    WriteWindow::Share share;  // Until the worker has had time to fill it.
-    Alarms::Handle filled;
+    Stake stake;
+    Alarms::Handle overdue;
   };
 
   struct Worker {
     std::map<SlotId, Slot> slots;  // Those that wait for room too.
     uint64_t bytes = 0;
+    bool keeps_slots = false;  // One is overdue, and it has ended none since. So will the next be.
   };
 
   struct Request {
@@ -47,10 +62,11 @@ class Reservations {
     protocol::Reserve message;
     protocol::Reserved reply;
     size_t open = 0;
-    std::vector<WriteWindow::Share> shares;  // While its keys are sifted, unless that takes long.
-    Alarms::Handle sifting_is_slow;
+    std::vector<Stake> stakes;  // While its keys are sifted, unless that stalls.
+    Alarms::Handle watch;
   };
 
+  void await_credit(const std::shared_ptr<Request>& request);
   void refuse(Request& request);
   void sift(const std::shared_ptr<Request>& request);
   void find_room(const std::shared_ptr<Request>& request, const std::vector<bool>& is_there);
@@ -66,7 +82,8 @@ class Reservations {
   Placer& placer_;
   Copies& copies_;
   AllocationQueue& allocations_;
-  WriteWindow& window_;
+  SaveCredit& credit_;
+  Twins& twins_;
   ExistingValues& existing_;
   std::map<WorkerId, Worker> workers_;
 };

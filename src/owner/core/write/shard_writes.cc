@@ -56,6 +56,11 @@ bool ShardWrites::is_overloaded(const Digest& key) {
   return is_falling_behind || is_shed(id) || shard.undecided.size() >= kBacklog;
 }
 
+bool ShardWrites::is_failing_over(const Digest& key) const {
+  const std::optional<Time> since = links_.leaderless_since(state_.shard_of(key));
+  return !can_send(key) || (since && state_.now - *since > protocol::kRenewalInterval);
+}
+
 bool ShardWrites::is_long_cut_off(const Digest& key) const {
   return state_.now > links_.served_until(state_.shard_of(key)) + protocol::kServingLease;
 }

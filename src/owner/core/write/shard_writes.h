@@ -32,7 +32,9 @@ class ShardWrites {
 
   // Whether this owner has a lease on the key's shard, and a link to its leader.
   bool can_send(const Digest& key) const { return links_.can_ask(state_.shard_of(key)); }
-  // Whether it has lacked those for longer than a change of leader explains.
+  // Whether it lacks those, or the leader has been silent for longer than load explains.
+  bool is_failing_over(const Digest& key) const;
+  // Whether it has had no lease for longer than a change of leader explains.
   bool is_long_cut_off(const Digest& key) const;
 
   void on_decided(GroupId id, const protocol::Decided& decided);

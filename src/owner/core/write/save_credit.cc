@@ -1,0 +1,147 @@
+#include "owner/core/write/save_credit.h"
+
+#include <cmath>
+
+#define TRY(name, usual) ([] { static const long v = getenv(name) ? atol(getenv(name)) : usual; return v; }())
+
+namespace poolkv::owner {
+
+namespace {
+
+// The credit is what the host delivers in this time. That covers a round of evictions, and is over
+// before a silent holder is given up.
+#define kCreditLasts (TRY("LASTS", 100) * 1ms)
+constexpr Duration kRateFades = 250ms;
+constexpr Duration kFirstGuess = 10ms;  // Of how long the most credit lasts.
+
+constexpr uint64_t kLeastOfMost = 8;  // As a divisor.
+#define kPoolPerCredit TRY("SHARE", 32)
+// More than this only lengthens the queues on the links.
+constexpr uint64_t kMostCredit = 128 * kMiB;
+
+}  // namespace
+
+void SaveCredit::Release::operator()(SaveCredit* credit) const {
+  if ((account->at(entry) -= bytes) == 0) {
+    account->erase(entry);
+  }
+  credit->may_move_ = true;
+}
+
+SaveCredit::SaveCredit(Context& context, const MasterLinks& links)
+    : context_(context),
+      links_(links),
+      most_(std::min<uint64_t>(context.identity.pool_bytes / kPoolPerCredit, kMostCredit)),
+      delivered_(static_cast<double>(most_)),
+      seconds_(in_seconds(kFirstGuess)) {}
+
+void SaveCredit::enter(const Deadline& deadline, std::span<const uint32_t> sizes, Done done) {
+  Waiter fresh{.worker = deadline.worker, .done = std::move(done)};
+  for (const uint32_t size : sizes) {
+    fresh.largest = std::max(fresh.largest, charge_for(size));
+    fresh.bytes += charge_for(size);
+  }
+  if (line_.empty()) {
+    if (!is_shut() && admits(fresh.worker, fresh.largest, taken_from_all())) {
+      fresh.done(true);
+      return;
+    }
+    line_began_ = measured_at_ = context_.now;
+  }
+  bytes_in_line_ += fresh.bytes;
+  may_move_ = true;
+  const auto waiter = line_.insert(line_.end(), std::move(fresh));
+  waiter->deadline = context_.alarms.set(deadline, [this, waiter] { leave(waiter, false); });
+}
+
+// A line that is young may soon show that the rate is out of date.
+Duration SaveCredit::expected_wait() const {
+  const double age = in_seconds(context_.now - line_began_);
+  const double seconds = std::min(static_cast<double>(bytes_in_line_) / bytes_per_second(), age);
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+SaveCredit::Share SaveCredit::take_to_fill(WorkerId worker, uint32_t size) {
+  return take(to_fill_, raw(worker), size);
+}
+
+SaveCredit::Share SaveCredit::take_to_wait(uint32_t size) {
+  return take(to_wait_, charge_for(size), size);
+}
+
+SaveCredit::Share SaveCredit::take_to_send(uint32_t size) {
+  return take(to_send_, 0, size);
+}
+
+SaveCredit::Share SaveCredit::take(Account& account, uint64_t entry, uint32_t size) {
+  account[entry] += charge_for(size);
+  return {this, Release{charge_for(size), &account, entry}};
+}
+
+void SaveCredit::note_delivered(uint32_t size) {
+  if (has_line()) {
+    measure();
+    delivered_ += static_cast<double>(charge_for(size));
+  }
+}
+
+void SaveCredit::poll() {
+  if (has_line() && is_shut()) {
+    measured_at_ = context_.now;  // A failover says nothing of the rate.
+    may_move_ = true;
+  } else if (has_line()) {
+    measure();
+    auto waiter = std::exchange(may_move_, false) ? line_.begin() : line_.end();
+    for (uint64_t taken = taken_from_all(); waiter != line_.end() && taken <= limit();) {
+      if (admits(waiter->worker, waiter->largest, taken)) {
+        waiter = leave(waiter, true);
+        taken = taken_from_all();
+      } else {
+        ++waiter;
+      }
+    }
+  }
+  context_.shared_index.show_save_wait(expected_wait());
+}
+
+SaveCredit::Line::iterator SaveCredit::leave(Line::iterator waiter, bool in_time) {
+  const Done done = std::move(waiter->done);
+  bytes_in_line_ -= waiter->bytes;
+  const auto next = line_.erase(waiter);
+  done(in_time);
+  return next;
+}
+
+void SaveCredit::measure() {
+  const double passed = in_seconds(context_.now - std::exchange(measured_at_, context_.now));
+  const double fading = std::exp(-passed / in_seconds(kRateFades));
+  delivered_ = std::max(delivered_ * fading, 1.0);
+  seconds_ = seconds_ * fading + in_seconds(kRateFades) * (1 - fading);
+}
+
+uint64_t SaveCredit::limit() const {
+  const auto soon = static_cast<uint64_t>(bytes_per_second() * in_seconds(kCreditLasts));
+  return std::clamp(soon, most_ / kLeastOfMost, most_);
+}
+
+uint64_t SaveCredit::taken_from_all() const {
+  uint64_t taken = to_send_.empty() ? 0 : to_send_.begin()->second;
+  const uint64_t half = limit() / 2;
+  for (const auto& [worker, bytes] : to_fill_) {
+    taken += std::min(bytes, half);
+  }
+  return taken;
+}
+
+bool SaveCredit::admits(WorkerId worker, uint64_t largest, uint64_t taken_from_all) const {
+  uint64_t taken = taken_from_all;
+  if (const auto own = to_fill_.find(raw(worker)); own != to_fill_.end()) {
+    taken += own->second - std::min(own->second, limit() / 2);
+  }
+  for (auto each = to_wait_.begin(); each != to_wait_.end() && each->first <= largest; ++each) {
+    taken += each->second;
+  }
+  return taken <= limit();
+}
+
+}  // namespace poolkv::owner
