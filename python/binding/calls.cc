@@ -99,12 +99,14 @@ nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, b
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
-nb::object save(Calls& self, nb::handle keys, nb::handle blocks, Seconds seconds, Seconds patience) {
+nb::object save(Calls& self, nb::handle keys, nb::handle blocks, Seconds seconds,
+                Seconds patience) {
   const SaveOptions options{patience ? std::optional(to_timeout(patience)) : std::nullopt};
   KeyList list(keys);
   Loans loans;
   auto lent = borrow_values<ByteSpan>(blocks, list, "blocks", loans);
-  auto work = [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout timeout) {
+  auto work = [list = std::move(list), lent = std::move(lent), options](Client& client,
+                                                                        Timeout timeout) {
     return client.save_from(list.keys(), lent, options, timeout);
   };
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
@@ -172,11 +174,12 @@ Unless `exact`, it ends at a block that is being evicted or replaced, as a resto
 never waits for an owner that has failed.)");
   calls.def("restore", &with_keys<&Client::restore>, "keys"_a, timeout_argument(),
             "Views of the longest saved prefix, or as much as came in time and fits the budget.");
-  calls.def("restore_into", &with_buffers<&Client::restore_into>, "keys"_a,
-            "buffers"_a, timeout_argument(),
+  calls.def("restore_into", &with_buffers<&Client::restore_into>, "keys"_a, "buffers"_a,
+            timeout_argument(),
             "Copies the longest saved prefix to `buffers`, and gives its blocks' sizes.");
   for (const char* name : {"save", "save_from"}) {
-    calls.def(name, &save, "keys"_a, "blocks"_a, timeout_argument(), nb::kw_only(), "patience"_a = nb::none(),
+    calls.def(name, &save, "keys"_a, "blocks"_a, timeout_argument(), nb::kw_only(),
+              "patience"_a = nb::none(),
               R"(Puts a chain, each block if absent. None or an Error for each.
 
 All are Refused at once if they would stand in line behind this host's other writes for more than
@@ -189,8 +192,8 @@ All are Refused at once if they would stand in line behind this host's other wri
 void bind_batches(nb::class_<Calls>& calls) {
   calls.def("get_many", &with_keys<&Client::get_many>, "keys"_a, timeout_argument(),
             "A View, None or an Error for each key.");
-  calls.def("get_many_into", &with_buffers<&Client::get_many_into>, "keys"_a,
-            "buffers"_a, timeout_argument(),
+  calls.def("get_many_into", &with_buffers<&Client::get_many_into>, "keys"_a, "buffers"_a,
+            timeout_argument(),
             "Copies values to `buffers`. The value's size, None or an Error for each key.");
   calls.def("contains_many", &looking_up<&Client::contains_many>, "keys"_a, timeout_argument(),
             "exact"_a = true,

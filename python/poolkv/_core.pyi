@@ -108,7 +108,12 @@ class Client(Calls):
         self, keys: Iterable[_Key], buffers: Iterable[_Value], timeout: float | None = 5.0
     ) -> list[int]: ...
     def save(
-        self, keys: Iterable[_Key], blocks: Iterable[_Value], timeout: float | None = 5.0, *, patience: float | None = None
+        self,
+        keys: Iterable[_Key],
+        blocks: Iterable[_Value],
+        timeout: float | None = 5.0,
+        *,
+        patience: float | None = None,
     ) -> list[Error | None]: ...
     def save_wait(self, timeout: float | None = 5.0) -> float: ...
     def get_many(
@@ -180,7 +185,12 @@ class Queue(Calls):
         self, keys: Iterable[_Key], buffers: Iterable[_Value], timeout: float | None = 5.0
     ) -> Pending[list[int]]: ...
     def save(
-        self, keys: Iterable[_Key], blocks: Iterable[_Value], timeout: float | None = 5.0, *, patience: float | None = None
+        self,
+        keys: Iterable[_Key],
+        blocks: Iterable[_Value],
+        timeout: float | None = 5.0,
+        *,
+        patience: float | None = None,
     ) -> Pending[list[Error | None]]: ...
     def save_wait(self, timeout: float | None = 5.0) -> Pending[float]: ...
     def get_many(

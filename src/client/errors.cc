@@ -124,7 +124,9 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
     case kTimedOut:
       return refused("the write timed out before it could be committed; try again");
     case kOverloaded:
-      return refused("overloaded: this host or the masters have more writes waiting than they can take in time; try again later, or with a longer timeout");
+      return refused(
+          "overloaded: this host or the masters have more writes waiting than they can take in "
+          "time; try again later, or with a longer timeout");
   }
   return Error{ErrorCode::kOutcomeUnknown,
                "the write timed out, and may yet take effect; repeat it, or read the key"};

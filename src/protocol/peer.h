@@ -91,7 +91,7 @@ struct Staying {
   uint64_t withdrawals = 0;     // When this grows, I may no longer hold a value that I have named.
 };
 
-using PeerNote =
-    std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving, Staying, Storing>;
+using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving,
+                              Staying, Storing>;
 
 }  // namespace poolkv::protocol

@@ -55,7 +55,9 @@ class PoolKVConnector:
     def submit_batch_set(self, keys: list[str], chunks: list[memoryview]) -> int:
         deadline = Deadline(self._cache.timeout)
         blocks = [[chunk] for chunk in chunks]
-        return self._submit(keys, lambda: self._cache.save(_names(keys), blocks, deadline), is_save=True)
+        return self._submit(
+            keys, lambda: self._cache.save(_names(keys), blocks, deadline), is_save=True
+        )
 
     def submit_batch_delete(self, keys: list[str]) -> int:
         deadline = Deadline(self._cache.timeout)
@@ -74,14 +76,16 @@ class PoolKVConnector:
         self._jobs.close()
 
     def _submit(
-        self, keys: list[str], call: Callable[[], list[bool]], is_lookup: bool = False, is_save: bool = False
+        self,
+        keys: list[str],
+        call: Callable[[], list[bool]],
+        is_lookup: bool = False,
+        is_save: bool = False,
     ) -> int:
         job_id = next(self._ids)
         misses = [False] * len(keys)
         submit = self._jobs.submit_save if is_save else self._jobs.submit
-        submit(
-            (job_id, is_lookup), len(keys), call if self._takes(keys) else misses.copy
-        )
+        submit((job_id, is_lookup), len(keys), call if self._takes(keys) else misses.copy)
         return job_id
 
     def _takes(self, keys: list[str]) -> bool:

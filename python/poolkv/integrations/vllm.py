@@ -98,7 +98,9 @@ class PoolKVTier(SecondaryTierManager):
         self._cache = BlockCache(**settings)
         log_facts(namespace=self._cache.namespace, values={"format": self._format})
         self._lookups = _Lookups(tier_type, self._contains)
-        self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads, self._cache.has_credit)
+        self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(
+            threads, self._cache.has_credit
+        )
         renew_after_fork(self)
 
     def renew(self) -> None:

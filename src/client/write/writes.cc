@@ -18,13 +18,14 @@ using namespace client;
 constexpr int kSearchShare = 4;
 
 // A save is shed if it would stand in line for longer than this share of its time.
-const int kLineShare = getenv("LINE") ? atoi(getenv("LINE")) : 16;
+constexpr int kLineShare = 16;
 
 // With `search_until`, values that are there already get no room.
 std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
                                                 std::span<const size_t> sizes,
                                                 std::span<const size_t> window, Deadline& deadline,
-                                                std::optional<Time> search_until = {}, Duration patience = {}) {
+                                                std::optional<Time> search_until = {},
+                                                Duration patience = {}) {
   protocol::Reserve request;
   std::vector<Digest> digests;
   for (const size_t index : window) {
@@ -75,7 +76,7 @@ class PutBatch {
   std::vector<size_t> sizes_;
   Deadline deadline_;
   std::optional<Time> search_until_;
-  Duration patience_{};  // See UnlessSaved.
+  Duration patience_{};            // See UnlessSaved.
   std::vector<Result<>> results_;  // Of a put that is still waiting: why it has not been made.
   std::deque<size_t> waiting_;
 };

@@ -3,7 +3,7 @@
 namespace poolkv::transfer {
 namespace {
 
-// It only bounds memory, and lies well above the notes of a full write window. A peer that has
+// It only bounds memory, and lies well above the notes of a full credit for saves. A peer that has
 // stopped reading is found out sooner, by the ClogDetector.
 constexpr size_t kMaxOutboxBytes = 8 * kMiB;
 

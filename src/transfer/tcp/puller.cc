@@ -212,9 +212,10 @@ void Puller::carry_out(const Withdrawal& withdrawal) {
     return;
   }
   PullLink& link = *progress.links.front();
-  if (progress.is_unwanted || (progress.source->last_heard() <= progress.started && !link.is_connecting() &&
-      Clock::now() - progress.started >= kRoundTripsToAnswer * link.round_trip() &&
-      !progress.source->is_receiver_behind())) {
+  if (progress.is_unwanted ||
+      (progress.source->last_heard() <= progress.started && !link.is_connecting() &&
+       Clock::now() - progress.started >= kRoundTripsToAnswer * link.round_trip() &&
+       !progress.source->is_receiver_behind())) {
     abandon(progress, PullResult::kWithdrawn);
   }
 }

@@ -8,13 +8,14 @@ namespace {
 
 using protocol::WriteOutcome;
 
-constexpr uint32_t kHalfCredit = Rig::kPoolBytes / 64;
+constexpr uint32_t kBlock = Rig::kPoolBytes / 64;
+constexpr uint32_t kHalfCredit = Rig::kPoolBytes / 48;
 constexpr Digest kWanted{9, 9};
 
 void reserve_in_a_burst(Rig& rig, uint32_t workers, Duration patience) {
   for (uint32_t worker = 0; worker < workers; ++worker) {
     rig.owner(0).on_request(WorkerId{100 + worker},
-                            protocol::Reserve{{}, rig.now() + patience, {kHalfCredit}}, rig.now());
+                            protocol::Reserve{{}, rig.now() + patience, {kBlock}}, rig.now());
   }
   rig.pass(1ms);
 }
@@ -31,20 +32,20 @@ TEST(SaveCredit, NoWriteTakesRoomWhileAllShardsFailOver) {
   Rig rig;
   rig.set_latency(0, 1h);
   rig.owner(0).on_link_down(LinkId{1}, rig.now());
-  const auto reply = rig.call(0, protocol::Reserve{{}, rig.now() + 100ms, {kHalfCredit}});
+  const auto reply = rig.call(0, protocol::Reserve{{}, rig.now() + 100ms, {kBlock}});
   EXPECT_EQ(std::get<protocol::Reserved>(reply.value()).reservations.at(0).outcome,
             protocol::WriteOutcome::kNoQuorum);
 
   reserve_in_a_burst(rig, 1, 10s);
   EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 0);
   rig.pass(1s);
-  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, kHalfCredit) << "that is no mere failover";
+  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, kBlock) << "that is no mere failover";
 }
 
 TEST(SaveCredit, ASaveThatHadItLeavesTheHeadroomToReads) {
   Rig rig;
-  for (uint64_t key = 1; key <= Rig::kPoolBytes / kHalfCredit; ++key) {
-    rig.commit(rig.reserve({key, key}, kHalfCredit).value());
+  for (uint64_t key = 1; key <= Rig::kPoolBytes / kBlock; ++key) {
+    rig.commit(rig.reserve({key, key}, kBlock).value());
     rig.pass(50ms);
   }
   rig.set_latency(0, 1h);
@@ -72,7 +73,7 @@ TEST(SaveCredit, WorkersThatNeverFillTheirSlotsHoldNobodyBack) {
   Rig rig;
   reserve_in_a_burst(rig, 20, 10s);
   EXPECT_TRUE(rig.put_and_get());
-  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 20 * kHalfCredit);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 20 * kBlock);
 }
 
 TEST(SaveCredit, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
@@ -121,7 +122,8 @@ class Credit : public testing::Test {
 
   void deliver() {
     const transfer::Pull pull = rig.pull_log().back();
-    rig.owner(rig.host_of(pull.reader)).on_pulled(pull.id, transfer::PullResult::kComplete, rig.now());
+    rig.owner(rig.host_of(pull.reader))
+        .on_pulled(pull.id, transfer::PullResult::kComplete, rig.now());
     rig.pass(1us);
   }
 
@@ -187,11 +189,11 @@ TEST_F(Credit, APutCountsUntilItIsDecidedUnlessThatIsOverdue) {
 
 TEST_F(Credit, OnePausedWorkersSlotsHoldBackOnlyItself) {
   for (int request = 0; request < 2; ++request) {
-    rig.owner(0).on_request(WorkerId{100},
-                            protocol::Reserve{{}, rig.now() + 5s, {8 * kHalfCredit}}, rig.now());
+    rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 5s, {4 * kHalfCredit}},
+                            rig.now());
   }
   EXPECT_EQ(ask(save()).value().outcome, WriteOutcome::kApplied);
-  EXPECT_LT(passing(0), 9 * kHalfCredit);
+  EXPECT_LT(passing(0), 5 * kHalfCredit);
 }
 
 TEST_F(Credit, APutThatHasTimedOutKeepsNoPullAndNoRoom) {

@@ -62,7 +62,9 @@ class Mover:
         savers = ThreadPoolExecutor(threads, "poolkv-save", device.use_in_this_thread)
         self._loading = _Direction(self._pages.load, loaders, LOAD_BATCH_BYTES, math.inf)
         # Saves that queue behind a silent store would hold their pages for many timeouts.
-        self._saving = _Direction(self._pages.save, savers, SAVE_BATCH_BYTES, cache.timeout, cache.has_credit)
+        self._saving = _Direction(
+            self._pages.save, savers, SAVE_BATCH_BYTES, cache.timeout, cache.has_credit
+        )
 
     def load(self, values: list[Value]) -> Future[list[Value]]:
         return self._start(self._loading, values)

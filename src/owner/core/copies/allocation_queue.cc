@@ -74,8 +74,8 @@ bool AllocationQueue::allocate(Copy& copy) {
 
 // The waiter holds its copy, and so does a fetch. Any further hold is of someone who wants it.
 bool AllocationQueue::is_wanted(const Waiter& waiter) const {
-  const bool has_user = waiter.is_fetch ? waiter.copy->holds > 2
- : waiter.copy->holds > 1 && !waiter.copy->ended;
+  const bool has_user =
+      waiter.is_fetch ? waiter.copy->holds > 2 : waiter.copy->holds > 1 && !waiter.copy->ended;
   return has_user && context_.now < waiter.deadline;
 }
 

@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kFirstPatience = 150ms;
 // A longer search waits for a silent shard or holder.
 constexpr Duration kUsualSearch = 20ms;
-// A put that waits for longer is held up by a fault, and not by load. It then gives its credit back,
-// or one shard or key would stop the writes to all.
+// A put that waits for longer is held up by a fault, and not by load. It then gives its credit
+// back, or one shard or key would stop the writes to all.
 constexpr Duration kUsualDecision = 250ms;
 constexpr size_t kMostTargets = 16;
 constexpr Duration kLeastPauseBetweenLooks = 50ms;
@@ -373,8 +373,7 @@ void Puts::submit(Put& put) {
   }
   put.submitted = true;
   const protocol::Value& value = put.commit.value;
-  static const bool hold = !getenv("NOHOLD");
-  const Duration held = writes_.is_failing_over(value.key) || !hold ? 0s : kUsualDecision;
+  const Duration held = writes_.is_failing_over(value.key) ? 0s : kUsualDecision;
   put.reminder = context_.alarms.set(context_.now + held, [this, &put] { repay(put); });
   writes_.submit(value.key, value.id, put.commit, [this, id = value.id](WriteOutcome outcome) {
     if (outcome == WriteOutcome::kKeyTaken) {

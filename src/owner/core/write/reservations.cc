@@ -28,11 +28,12 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
 
 void Reservations::await_credit(const std::shared_ptr<Request>& request) {
   const protocol::Reserve& message = request->message;
-  credit_.enter(deadline_of(request->worker, message), message.sizes, [this, request](bool in_time) {
-    if (workers_.contains(request->worker)) {
-      in_time ? sift(request) : refuse(*request);
-    }
-  });
+  credit_.enter(deadline_of(request->worker, message), message.sizes,
+                [this, request](bool in_time) {
+                  if (workers_.contains(request->worker)) {
+                    in_time ? sift(request) : refuse(*request);
+                  }
+                });
 }
 
 void Reservations::refuse(Request& request) {

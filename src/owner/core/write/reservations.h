@@ -30,7 +30,7 @@ class Reservations {
         copies_(copies),
         allocations_(room),
         credit_(credit),
- twins_(twins),
+        twins_(twins),
         existing_(existing) {}
 
   void reserve(WorkerId worker, const protocol::Reserve& message);

@@ -2,22 +2,20 @@
 
 #include <cmath>
 
-#define TRY(name, usual) ([] { static const long v = getenv(name) ? atol(getenv(name)) : usual; return v; }())
-
 namespace poolkv::owner {
 
 namespace {
 
-// The credit is what the host delivers in this time. That covers a round of evictions, and is over
-// before a silent holder is given up.
-#define kCreditLasts (TRY("LASTS", 100) * 1ms)
+// The credit is what the host delivers in this time, which is several times what a calm save takes.
+constexpr Duration kCreditLasts = 100ms;
 constexpr Duration kRateFades = 250ms;
 constexpr Duration kFirstGuess = 10ms;  // Of how long the most credit lasts.
 
-constexpr uint64_t kLeastOfMost = 8;  // As a divisor.
-#define kPoolPerCredit TRY("SHARE", 32)
+// These two are divisors. The least is for fleets whose saves are slow even one at a time.
+constexpr uint64_t kMostOfPool = 24;
+constexpr uint64_t kLeastOfMost = 8;
 // More than this only lengthens the queues on the links.
-constexpr uint64_t kMostCredit = 128 * kMiB;
+constexpr uint64_t kMostCredit = 256 * kMiB;
 
 }  // namespace
 
@@ -31,7 +29,7 @@ void SaveCredit::Release::operator()(SaveCredit* credit) const {
 SaveCredit::SaveCredit(Context& context, const MasterLinks& links)
     : context_(context),
       links_(links),
-      most_(std::min<uint64_t>(context.identity.pool_bytes / kPoolPerCredit, kMostCredit)),
+      most_(std::min(context.identity.pool_bytes / kMostOfPool, kMostCredit)),
       delivered_(static_cast<double>(most_)),
       seconds_(in_seconds(kFirstGuess)) {}
 
