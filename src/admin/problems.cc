@@ -42,8 +42,8 @@ void check_fork(const FleetStatus& status, Problems& found) {
   if (!status.fork[0].empty()) {
     found.push_back(
         fmt::format("the fleet has two histories, which never merge: {}, and {}; start the masters "
-                    "of the false one on empty disks and restart its owners, or format the fleet "
-                    "anew",
+                    "of the false one on empty disks and restart its owners with --fresh, or "
+                    "format the fleet anew",
                     side(0), side(1)));
   }
 }
@@ -74,8 +74,9 @@ void check_groups(const FleetStatus& status, Problems& found) {
   if (!lost.empty() && status.unheard.empty() && has_old_disks) {
     found.push_back(fmt::format(
         "{} groups have stopped, because their disks lack changes or writes that have been seen; "
-        "put the right disks back in the masters that lack them, and in no others, or restart any "
-        "owner that joined while a backup ran by itself. If groups stay without a leader after "
+        "put the right disks back in the masters that lack them, and in no others, or restart with "
+        "--fresh any owner that joined while a backup ran by itself. If groups stay without a "
+        "leader after "
         "that, put the other disks back too, unless values were saved through the backups. "
         "Only if nothing helps, format the fleet anew, as `poolkv reset` explains",
         lost.size()));
@@ -157,8 +158,8 @@ void check_masters(const FleetStatus& status, Problems& found) {
     }
     // Where another has it all, a master that lags says nothing about the owners.
     if (status.has_doubted_group || master.outdated + master.behind == 0) {
-      name_some(fmt::format("owners that have seen what master {} lacks (restart them only if they "
-                            "joined a restored backup)",
+      name_some(fmt::format("owners that have seen what master {} lacks (restart them with --fresh "
+                            "only if they joined a restored backup)",
                             master.info.name),
                 master.objectors, found);
     }

@@ -65,7 +65,7 @@ def replicas_of(fleet, name):
     return sum(master["replicas"] for master in masters if master["name"] == name)
 
 
-OBJECTION = "what master b lacks (restart them only if they joined a restored backup): o2"
+OBJECTION = "master b lacks (restart them with --fresh only if they joined a restored backup): o2"
 
 
 def grow_a_lone_master_and_restore_it(hosts):

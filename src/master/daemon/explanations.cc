@@ -67,7 +67,7 @@ Explanation explain_wait(const Master& master, const consensus::NodeStatus& node
         fmt::format(
             "this disk has gone its own way in {} groups, as a restored backup can, and histories "
             "never merge. If the other masters are right, start this one on an empty disk once "
-            "those groups have leaders, and restart the owners that followed it",
+            "those groups have leaders, and restart the owners that followed it with --fresh",
             node.supplanted)};
   }
   if (const auto reasons = reasons_for_stop(master, node, now); !reasons.empty()) {

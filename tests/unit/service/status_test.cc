@@ -199,6 +199,19 @@ TEST(FleetStatus, NamesAnOwnerThatIsFarSlowerThanTheOthers) {
   EXPECT_THAT(with_backlogs(30ms, 0ms).warnings(), ElementsAre());
 }
 
+TEST(FleetStatus, NamesTheOwnersThatAreAwaited) {
+  auto answers = sound_fleet(3);
+  for (protocol::MasterStatus& answer : answers) {
+    answer.owners[0].member.pool->awaited = {Incarnation{1}};
+    answer.owners[1].member.pool->is_restarting = true;
+    answer.owners[1].member.state = protocol::OwnerState::kSilent;
+  }
+  EXPECT_THAT(
+      combine(answers).problems(),
+      testing::IsSupersetOf({"owners that are awaited back from a restart: o9",
+                             "owners that are awaited while they reclaim their pools: o10"}));
+}
+
 TEST(FleetStatus, IsNotHealthyWhileAnOwnerCannotServe) {
   const auto problems_if = [](auto change) {
     auto answers = sound_fleet(3);
