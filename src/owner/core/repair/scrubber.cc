@@ -7,7 +7,7 @@ namespace poolkv::owner {
 namespace {
 
 // About 2 ms of reading: few wake-ups, and a recheck never waits long behind it.
-constexpr uint64_t kBatchBytes = 16 * kMiB;
+constexpr uint64_t kBytesPerBatch = 16 * kMiB;
 // A tiny value costs its cache misses and its turn under the core's lock, whatever its size.
 constexpr uint64_t kLeastCost = 32 * kKiB;
 constexpr size_t kMostSlotsPerBatch = 2048;
@@ -35,7 +35,7 @@ void Scrubber::Batch::add(const Copy& copy, Item item) {
 }
 
 bool Scrubber::Batch::is_full() const {
-  return cost >= kBatchBytes;
+  return cost >= kBytesPerBatch;
 }
 
 void Scrubber::check_soon(WriteId value) {
