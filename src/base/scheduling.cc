@@ -1,7 +1,6 @@
 #include "base/scheduling.h"
 
 #include <linux/sched.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -34,10 +33,6 @@ void set_time_slice(Duration slice, Waking waking) {
     attributes.runtime = slice.count();
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
-}
-
-void give_way_to_other_threads() {
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + 5);
 }
 
 }  // namespace poolkv

@@ -19,10 +19,6 @@ enum class Waking : uint8_t { kAtOnce, kInTurn };
 // Linux ignores it before 6.12.
 void set_time_slice(Duration slice, Waking waking = Waking::kAtOnce);
 
-// Where cores are short, the calling thread gets a third as much of them as the process's first.
-// That is for good, since to take it back needs a privilege.
-void give_way_to_other_threads();
-
 // Keeps the core for up to `longest`, unless another thread wants it. False if that was in vain.
 template <class Condition>
 bool spin_until(Condition is_met, Duration longest) {

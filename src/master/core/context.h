@@ -23,6 +23,7 @@ struct Context {
   Outbox outbox;
   OwnerLinks owners{outbox};
   NodeFormats formats;
+  size_t terms_led = 0;
   size_t spread_from = 0;  // With fewer owners, one master should lead all shards.
 
   // For any thread.

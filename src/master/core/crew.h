@@ -31,9 +31,9 @@ class Crew {
   Doorbell& doorbell(size_t link_thread) { return doorbells_[link_thread]; }
   WriterQueue& writer(size_t index) { return writers_[index]; }
   // A small fleet wakes only one. In a large one a shard's memory stays in one core's cache.
-  WriterQueue& writer_of(GroupId shard) {
+  WriterQueue& writer_for(size_t place) {
     const size_t wanted = (link_threads_in_use() + 1) / kLinkThreadsPerWriter;
-    return writers_[raw(shard) % std::clamp<size_t>(wanted, 1, writers_.size())];
+    return writers_[place % std::clamp<size_t>(wanted, 1, writers_.size())];
   }
 
   const Threading threading;

@@ -14,8 +14,12 @@ namespace poolkv::master {
 template <class Command>
 class Proposals {
  public:
-  Proposals(consensus::Groups& groups, GroupId group, Format format)
-      : groups_(groups), group_(group), format_(format) {}
+  // So many groups share the masters' links.
+  Proposals(consensus::Groups& groups, GroupId group, Format format, size_t among = kMostWindows)
+      : groups_(groups),
+        group_(group),
+        largest_window_(kAllWindows / std::clamp(among, kFewestWindows, kMostWindows)),
+        format_(format) {}
 
   // Of the commands that are added from now on.
   Format format() const { return format_; }
@@ -72,7 +76,10 @@ class Proposals {
   // To wait for the window is no overload in itself: a disk may be slow for a moment.
   static constexpr Duration kLongestBurst = 1s;
   static constexpr size_t kEntryBytes = 16 * kKiB;
-  static constexpr size_t kLargestWindow = 128 * kKiB;
+  // What is proposed and not yet applied. It must last for a sync on a majority, and two rounds.
+  static constexpr size_t kAllWindows = 6 * kMiB;
+  static constexpr size_t kFewestWindows = 6;
+  static constexpr size_t kMostWindows = 48;
   static constexpr Duration kShortLease = 200ms;  // About half of a fresh one.
 
   // Heartbeats travel behind the entries, and lookups stop when the lease that they bring runs out.
@@ -81,17 +88,18 @@ class Proposals {
     if (groups_.sure_until(group_) < now + kShortLease) {
       window_bytes_ = std::max(window_bytes_ / 2, kEntryBytes);
     } else if (!entries_.empty()) {
-      window_bytes_ = std::min(window_bytes_ + kEntryBytes / 2, kLargestWindow);
+      window_bytes_ = std::min(window_bytes_ + largest_window_ / 16, largest_window_);
     }
   }
 
   consensus::Groups& groups_;
   GroupId group_;
+  const size_t largest_window_;
   mutable SpinningMutex mutex_;
   std::atomic<Format> format_;
   std::deque<Entry> entries_;
   std::atomic<size_t> unapplied_bytes_ = 0;
-  size_t window_bytes_ = kLargestWindow / 2;
+  size_t window_bytes_ = largest_window_ / 2;
   Ticker fittings_{50ms};
   std::atomic<bool> is_overloaded_ = false;
 };

@@ -17,7 +17,7 @@ constexpr size_t kMostBacklogBytes = 8 * kBackedUpBytes;
 
 void Shard::call_writer() {
   if (!is_called_ && !is_called_.exchange(true)) {
-    context_.crew.writer_of(id_).add(id_);
+    context_.crew.writer_for(place_).add(id_);
   }
 }
 
@@ -51,7 +51,7 @@ void Shard::poll(Round& round, Time now) {
   if (!tenure_) {
     return;
   }
-  round.entries += tenure_->poll(now);
+  round.proposers += tenure_->poll(now) > 0 ? 1 : 0;
   const bool is_waiting = writer_.is_waiting();
   if (is_waiting && reminders_.due(now)) {
     call_writer();
@@ -120,6 +120,7 @@ void Shard::lead(Term term, Time now) {
         std::make_shared<Tenure>(id_, term, writer_.state().roster(), sure_until_, context_, now);
     writer_.lead(tenure_, now);
   }
+  place_ = context_.terms_led++;  // To lead is most of the work, so the writers take that in turn.
   context_.announce(id_, term);
 }
 

@@ -42,15 +42,11 @@ void LinkThread::run(const std::stop_token& stop) {
 }
 
 // A quiet thread sleeps, and takes a core as soon as it wakes. A crowded one polls instead, and
-// takes no core from another, which may be holding a shard's lock that all the rest would then wait
-// for. From then on it also gives way to the consensus thread, so that lookups delay no heartbeat.
+// takes no core from another, which may be holding a lane that a writer would then wait for.
 void LinkThread::fit_scheduling(bool is_crowded) {
   loop_.set_spin(std::max(least_spin_, is_crowded ? kCrowdedSpin : 0s));
   set_time_slice(is_crowded ? kCrowdedSlice : kBriefSlice,
                  is_crowded ? Waking::kInTurn : Waking::kAtOnce);
-  if (is_crowded) {
-    give_way_to_other_threads();
-  }
 }
 
 void LinkThread::on_link_up(LinkId link, const net::Peer& peer) {

@@ -115,7 +115,9 @@ void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup,
   } else {
     lane->errands.in_order.emplace_back(
         Forwarded<protocol::QuorumLookup>{client.link, client.queue->format(), kAll, lookup});
-    note_left(lookup.shard, true);
+    if (std::ranges::count(asked_, lookup.shard) == 0) {
+      asked_.push_back(lookup.shard);
+    }
   }
   end_visits();
 }
@@ -262,8 +264,12 @@ void LaneReader::note_left(GroupId id, bool is_awaited) {
   }
 }
 
-// In a small fleet a wake-up costs more than the turn, so this thread takes that itself.
+// A wake-up costs more than a turn for a follower or a small fleet, so this thread takes those.
 void LaneReader::hand_over(bool is_crowded, Time now) {
+  for (const GroupId id : asked_) {
+    shared_.shard(id)->stand_in_for_writer(now);
+  }
+  asked_.clear();
   if (is_crowded && (left_.empty() || !hand_overs_.due(now))) {
     for (const GroupId id : awaited_) {
       shared_.shard(id)->call_writer();

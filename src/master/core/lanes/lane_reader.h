@@ -71,6 +71,7 @@ class LaneReader {
   std::vector<Visit> visits_;
   std::vector<GroupId> left_;     // Shards whose writers are yet to be told of errands,
   std::vector<GroupId> awaited_;  // and those of them whose answers a read waits for.
+  std::vector<GroupId> asked_;    // Those with questions for their voters.
   std::bitset<protocol::kMaxShards + 1> is_left_;
   // A crowded thread calls the writers only this often, so that each turn finds a good deal.
   Ticker hand_overs_{2ms};

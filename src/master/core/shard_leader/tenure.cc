@@ -15,7 +15,7 @@ Tenure::Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>
       first_roster_at_(roster.version == LogIndex{} ? now + with_drift(protocol::kServingLease)
                                                     : Time{}),
       roster_(roster.rank()),
-      proposals_(context.groups, shard, *roster.format) {
+      proposals_(context.groups, shard, *roster.format, context.fleet.facts().settings.shards) {
   sure_until_ = context.groups.sure_until(shard);
 }
 
