@@ -22,6 +22,7 @@ if(POOLKV_SABOTAGE)
                     retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
                     abstain-unapplied abstain-unsettled apply-first quorum-majority
                     await-every-voter await-owners leave-on-current-records verify-before-leaving
+                    empty-lanes-first leave-tombstones-to-writer keep-order-in-lanes
                     end-loans fence-loans lend-within-lease judge-hints compare-holdings
                     await-in-doubt)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)

@@ -29,7 +29,7 @@ TEST_F(ThreadsTest, AFenceOutlastsARenewalThatWasGrantedAfterItsThreadReadTheClo
   EXPECT_EQ(shard_.state().unsettled_fence(), LogIndex{});
 }
 
-TEST_F(ThreadsTest, AReplicaAbstainsUntilAnApplyThreadHasCarriedOutWhatIsCommitted) {
+TEST_F(ThreadsTest, AReplicaAbstainsUntilItsWriterHasCarriedOutWhatIsCommitted) {
   shard_.follow();
   shard_.seated({.voters = {MasterId{1}}});
   const Incarnation writer = shard_.state().roster().entries.front().incarnation;

@@ -1,0 +1,202 @@
+// One link thread and one writer, which is moved a step at a time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/timing.h"
+#include "unit/cores/rig.h"
+
+namespace poolkv::master {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+
+template <class Body>
+auto is() {
+  return testing::Truly([](const auto& body) { return std::holds_alternative<Body>(body); });
+}
+
+// The owner has a lease, and holds the key's value.
+class LanesTest : public testing::Test, private Host {
+ protected:
+  static constexpr GroupId kShard{1};
+  static constexpr Term kTerm{2};
+  static constexpr Incarnation kOwner{1};
+  static constexpr Digest kKey{1, 1};
+  static constexpr protocol::Delete kDelete{{kOwner, 2}, kKey};
+
+  LanesTest() {
+    shared_.shards[raw(kShard)] = &shard_;
+    commit(Roster{.version = LogIndex{1}, .newest = kOwner, .entries = {{kOwner}}});
+    commit(protocol::Put{.value = {kKey, {kOwner, 1}}, .holders = {kOwner}});
+    shard_.lead(kTerm, now_);
+    renew();
+    run_writer();
+    heard();
+  }
+
+  void commit(const ShardCommand& command) {
+    Bytes entry;
+    append_mark(kNewestFormat, entry);
+    encode(command, kNewestFormat, entry);
+    last_ = successor(last_);
+    shard_.apply(last_, entry, now_);
+  }
+  void name_the_stripe() { shard_.take_turn(now_); }
+  void apply_what_is_named() { shard_.take_turn(now_); }
+  void run_writer() {
+    shard_.call_writer();
+    while (context_.crew.writer(0).take()) {
+      shard_.take_turn(now_);
+    }
+    reader_.collect_notices();
+  }
+
+  void send(const decltype(protocol::ShardRequest::body)& body) {
+    const protocol::ShardRequest request{kShard, kOwner, Epoch{1}, body};
+    reader_.serve(client_, {&request, 1}, kAll, now_);
+  }
+  void renew() { send(protocol::Renew{kTerm, now_}); }
+
+  // Since the last call.
+  std::vector<LaneReader::Answer> heard() {
+    client_.queue->send_encoded({}, Urgency::kNow);
+    protocol::Batches batches;
+    client_.queue->take(batches);
+    std::vector<LaneReader::Answer> bodies;
+    batches.drain([&](ByteSpan batch) {
+      EXPECT_TRUE(decode_each<protocol::FromMaster>(batch, [&](protocol::FromMaster& message) {
+        bodies.push_back(std::get<protocol::ShardReply>(message).body);
+      }));
+    });
+    return bodies;
+  }
+
+  void send(size_t /*link_thread*/, LinkId /*link*/, ByteSpan /*batch*/) override {}
+  void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
+  void wake_consensus_thread() override {}
+  void wake_link_thread(size_t /*link_thread*/) override {}
+  void wake_writer(size_t /*writer*/) override {}
+
+  Rig rig_;  // Only for its consensus, by which any leader is sure.
+  Time now_ = Rig::kStart;
+  LogIndex last_{};
+  Context context_{rig_.groups(), MasterId{1}, 0, {.steps_per_turn = 1}};
+  Shared shared_{*this, MasterId{1}, context_.fleet, context_.needs_round, context_.crew};
+  Shard shard_{kShard, context_};
+  LaneReader reader_{shared_, 0};
+  LaneReader::Client& client_ = reader_.open(
+      LinkId{1}, std::make_shared<LinkQueue>(LinkId{1}, kNewestFormat, shared_.urgent_links[0]));
+};
+
+TEST_F(LanesTest, LookupsAndRenewalsWaitForNoWriter) {
+  commit(protocol::Put{.value = {{2, 2}, {kOwner, 2}}, .holders = {kOwner}});
+  for (int renewal = 0; renewal < 25; ++renewal) {
+    now_ += protocol::kRenewalInterval;
+    renew();
+    send(protocol::Lookup{kKey});
+    ASSERT_THAT(heard(), ElementsAre(is<protocol::Renewed>(), is<protocol::Found>()));
+  }
+  run_writer();
+  EXPECT_THAT(heard(), Not(Contains(is<protocol::Lapsed>())));
+}
+
+TEST_F(LanesTest, TheConsensusThreadLeavesEntriesToTheWriter) {
+  commit(kDelete);
+  Round round;
+  shard_.poll(round, now_);
+  shard_.tick();
+  shard_.ask_for_report();
+  const std::unique_ptr<consensus::Snapshot> snapshot = shard_.snapshot();
+  EXPECT_EQ(shard_.first_unfinished(), last_);
+  EXPECT_FALSE(snapshot->is_ready() || shard_.has_reported());
+
+  run_writer();
+  EXPECT_TRUE(snapshot->is_ready() && shard_.has_reported());
+  EXPECT_EQ(shard_.report()->status.values, 0);
+}
+
+TEST_F(LanesTest, ANamedStripeIsLeftToTheWriter) {
+  commit(kDelete);
+  name_the_stripe();
+  send(protocol::Lookup{kKey, /*wants_grant=*/true});
+  EXPECT_THAT(heard(), IsEmpty());
+  run_writer();
+  EXPECT_THAT(heard(), Contains(is<protocol::Unsettled>()));
+}
+
+TEST_F(LanesTest, NoRenewalPassesAPostedRevocation) {
+  commit(kDelete);
+  shard_.finish_applying();
+  renew();
+  EXPECT_THAT(heard(), ElementsAre(is<protocol::Revoke>(), is<protocol::Hurry>(),
+                                   is<protocol::Renewed>()));
+}
+
+TEST_F(LanesTest, ARevocationOutwaitsTheRenewalThatWentAheadOfIt) {
+  commit(kDelete);
+  name_the_stripe();
+  apply_what_is_named();
+  now_ += protocol::kServingLease * 3 / 4;
+  renew();
+  ASSERT_THAT(heard(), ElementsAre(is<protocol::Renewed>()));
+  run_writer();
+
+  now_ += protocol::kServingLease * 3 / 4;
+  renew();
+  run_writer();
+  EXPECT_THAT(heard(), Not(Contains(is<protocol::Decided>())));
+  now_ += protocol::kServingLease / 2;
+  run_writer();
+  EXPECT_THAT(heard(), Contains(is<protocol::Decided>()));
+}
+
+TEST_F(LanesTest, ALeaseThatTheWriterHasEndedIsNotRenewedByAnOldClock) {
+  const Time read_before_a_stall = now_;
+  now_ += 2 * protocol::kServingLease;
+  run_writer();
+  ASSERT_THAT(heard(), ElementsAre(is<protocol::Lapsed>()));
+  now_ = read_before_a_stall;
+  renew();
+  EXPECT_THAT(heard(), IsEmpty());
+}
+
+TEST_F(LanesTest, NothingIsAnsweredOnceTheLeaderHasBeenToldToFollow) {
+  shard_.follow();
+  renew();
+  send(protocol::Lookup{kKey});
+  EXPECT_THAT(heard(), IsEmpty());
+  run_writer();
+  EXPECT_THAT(heard(), IsEmpty());
+}
+
+TEST_F(LanesTest, AWriterThatIsBehindCostsSavesAndThenReadsButNoLease) {
+  commit(kDelete);
+  name_the_stripe();
+  now_ += 500ms;
+  for (int forgotten = 0; forgotten < 40'000; ++forgotten) {
+    send(protocol::Forget{});
+  }
+  send(protocol::Lookup{kKey});
+  renew();
+  const std::vector<LaneReader::Answer> answers = heard();
+  ASSERT_THAT(answers, ElementsAre(is<protocol::Busy>(), is<protocol::Renewed>()));
+  EXPECT_EQ(std::get<protocol::Renewed>(answers[1]).admitted_saves, 0);
+
+  run_writer();
+  heard();
+  renew();
+  EXPECT_EQ(std::get<protocol::Renewed>(heard().at(0)).admitted_saves, kAll);
+}
+
+TEST_F(LanesTest, ALaneIsBoundedThoughItsWriterNeverRuns) {
+  for (int forgotten = 0; forgotten < 300'000; ++forgotten) {
+    send(protocol::Forget{});
+  }
+  EXPECT_LT(shard_.lane(0).errands.size(), 150'000);
+}
+
+}  // namespace
+}  // namespace poolkv::master
