@@ -194,9 +194,8 @@ TEST_F(ShardStateTest, NamesTheStripesThatCommandsWillChange) {
   };
   apply(put(1));
   EXPECT_TRUE(stripes(put(2)).test(stripe_of(kKey)));
-  EXPECT_TRUE(stripes(Settle{index_}).none());
   apply(put(2));
-  EXPECT_EQ(stripes(Settle{index_}), Stripes().set(stripe_of(kKey)));
+  EXPECT_TRUE(stripes(Settle{index_}).none());
   EXPECT_TRUE(stripes(Roster{}).all());
 }
 

@@ -1,6 +1,6 @@
 #include "master/core/shard_state/shard_state.h"
 
-#include <ranges>
+#include <atomic>
 
 #include "base/sabotage.h"
 #include "master/core/prefetch.h"
@@ -19,12 +19,7 @@ Stripes ShardState::stripes_changed_by(std::span<const ShardCommand> commands) c
     puts += std::holds_alternative<protocol::Put>(command) ? 1 : 0;
     if (const Digest* key = key_of(command)) {
       records_.add_stripes(*key, stripes);
-    } else if (const auto* settle = std::get_if<Settle>(&command)) {
-      const auto is_due = [&](const Tombstone& one) { return one.index <= settle->tombstones; };
-      for (const Tombstone& tombstone : std::views::take_while(tombstones_, is_due)) {
-        stripes.set(stripe_of(tombstone.key));
-      }
-    } else {
+    } else if (!std::holds_alternative<Settle>(command)) {
       stripes.set();
     }
   }
@@ -266,15 +261,12 @@ void ShardState::carry_out(const Roster& roster, Effect& effect) {
 }
 
 void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
+  LogIndex settled = settled_;
   while (!tombstones_.empty() && tombstones_.front().index <= settle.tombstones) {
-    const Digest& key = tombstones_.front().key;
-    auto& stripe = last_tombstones_[stripe_of(key)];
-    const auto last = stripe.find(key);
-    if (last != stripe.end() && last->second <= settle.tombstones) {
-      stripe.erase(last);
-    }
+    settled = tombstones_.front().index;
     tombstones_.pop_front();
   }
+  std::atomic_ref(settled_).store(settled, std::memory_order_release);
   if (unsettled_fence_ <= settle.fences) {
     unsettled_fence_ = LogIndex{};
   }
@@ -304,7 +296,20 @@ void ShardState::end_value(const Record& record, Effect& effect) {
 
 void ShardState::add_tombstone(const Tombstone& tombstone) {
   tombstones_.push_back(tombstone);
-  last_tombstones_[stripe_of(tombstone.key)][tombstone.key] = tombstone.index;
+  auto& stripe = last_tombstones_[stripe_of(tombstone.key)];
+  // Just before it would grow. If that frees too little, it does grow, and is not swept in vain.
+  if (stripe.size() * 4 > stripe.capacity() * 3) {
+    absl::erase_if(stripe, [&](const auto& last) { return last.second <= settled_; });
+    stripe.reserve(2 * stripe.size());
+  }
+  stripe[tombstone.key] = tombstone.index;
+}
+
+bool ShardState::has_tombstone(const Digest& key) const {
+  const auto& stripe = last_tombstones_[stripe_of(key)];
+  const auto last = stripe.find(key);
+  return last != stripe.end() &&
+         last->second > std::atomic_ref(settled_).load(std::memory_order_acquire);
 }
 
 void ShardState::count_copies(const Record& record, int change) {

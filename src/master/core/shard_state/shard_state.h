@@ -78,9 +78,7 @@ class ShardState {
   const Roster& roster() const { return roster_; }
   // Keys whose old value may still be served somewhere, oldest first.
   const std::deque<Tombstone>& tombstones() const { return tombstones_; }
-  bool has_tombstone(const Digest& key) const {
-    return last_tombstones_[stripe_of(key)].contains(key);
-  }
+  bool has_tombstone(const Digest& key) const;
   // The latest fence, until it is settled; then zero.
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
@@ -122,7 +120,9 @@ class ShardState {
 
   RecordTable records_;
   alignas(64) Roster roster_;
+  // By stripe. A settled one stays until its room is wanted, so that Settle changes no stripe.
   std::vector<absl::flat_hash_map<Digest, LogIndex>> last_tombstones_{kStripes};
+  mutable LogIndex settled_{};  // Readers load it while it rises.
   alignas(64) DedupTable dedup_;
   std::deque<Tombstone> tombstones_;
   LogIndex unsettled_fence_{};
