@@ -4,6 +4,15 @@
 
 namespace poolkv {
 
+// One turn of a loop that waits for another core. It takes some tens of nanoseconds.
+inline void relax() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("isb");
+#endif
+}
+
 // For a lock that is held for a few microseconds. To sleep and be woken takes far longer than that,
 // so a thread tries for a while first. It does sleep in the end, since the holder may have lost its
 // core.
@@ -24,14 +33,6 @@ class SpinningMutex {
 
  private:
   static constexpr int kTries = 1000;  // Some tens of microseconds.
-
-  static void relax() {
-#if defined(__x86_64__)
-    __builtin_ia32_pause();
-#elif defined(__aarch64__)
-    asm volatile("isb");
-#endif
-  }
 
   std::mutex mutex_;
 };

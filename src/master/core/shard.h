@@ -86,7 +86,7 @@ class Shard : public consensus::StateMachine {
 
   alignas(64) Backlog backlog_;
   alignas(64) std::atomic<bool> is_called_ = false;  // It stands in its writer's queue.
-  std::atomic<size_t> place_ = raw(id_);  // It chooses the writer.
+  std::atomic<size_t> place_ = raw(id_);             // It chooses the writer.
   SpinningMutex turn_mutex_;                         // Whoever holds it is the writer.
   ShardWriter writer_{id_, context_, lanes_, backlog_};
 };

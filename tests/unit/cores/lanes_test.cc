@@ -131,8 +131,8 @@ TEST_F(LanesTest, NoRenewalPassesAPostedRevocation) {
   commit(kDelete);
   shard_.finish_applying();
   renew();
-  EXPECT_THAT(heard(), ElementsAre(is<protocol::Revoke>(), is<protocol::Hurry>(),
-                                   is<protocol::Renewed>()));
+  EXPECT_THAT(heard(),
+              ElementsAre(is<protocol::Revoke>(), is<protocol::Hurry>(), is<protocol::Renewed>()));
 }
 
 TEST_F(LanesTest, ARevocationOutwaitsTheRenewalThatWentAheadOfIt) {

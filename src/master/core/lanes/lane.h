@@ -27,9 +27,11 @@ struct alignas(64) Lane {
 
   // From the link thread.
   Errands errands;
+  uint64_t awaited_after = 0;  // It has already waited for the pass after this one.
 
   // From the writer.
   Time passed;
+  std::atomic<uint64_t> passes = 0;  // It may be watched without the lock.
   Notices notices;
   View view;
   Stripes named;  // It is changing these, so they must not be read.

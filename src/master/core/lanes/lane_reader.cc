@@ -19,6 +19,8 @@ constexpr size_t kErrandsOfAFullLane = 32 * 1024;
 // The other requests must not be lost. So here the thread reads no more until the lane is empty.
 constexpr size_t kMostErrands = 4 * kErrandsOfAFullLane;
 
+constexpr int kTriesForAPass = 4000;  // About twice as long as a writer keeps a stripe named.
+
 bool is_full(const Lane& lane) {
   return lane.errands.size() >= kErrandsOfAFullLane;
 }
@@ -37,17 +39,12 @@ LaneReader::Client& LaneReader::open(LinkId link, std::shared_ptr<LinkQueue> que
 
 void LaneReader::serve(Client& client, std::span<const ShardRequest> requests,
                        Percent admitted_saves, Time now) {
-  absl::InlinedVector<Visit, RecordTable::kPrefetchKeys> visits;
+  Few<Target> targets;
   for (const ShardRequest& request : requests) {
-    visits.push_back(visit(request.shard, now));
+    const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
+    targets.push_back({request.shard, lookup != nullptr ? &lookup->key : nullptr});
   }
-  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-    for (size_t at = 0; at < requests.size(); ++at) {
-      if (const auto* lookup = std::get_if<protocol::Lookup>(&requests[at].body)) {
-        prefetch(visits[at], lookup->key, step);
-      }
-    }
-  }
+  const Few<Visit> visits = prepare(targets, now);
   for (size_t at = 0; at < requests.size(); ++at) {
     if (visits[at].lane != nullptr) {
       serve_one(visits[at], client, requests[at], admitted_saves);
@@ -66,15 +63,11 @@ void LaneReader::probe(Client& client, const protocol::ProbeChain& chain, bool i
   probed.answers.reserve(keys.size());
   while (!keys.empty()) {
     const std::span few = keys.first(std::min(keys.size(), RecordTable::kPrefetchKeys));
-    absl::InlinedVector<Visit, RecordTable::kPrefetchKeys> visits;
+    Few<Target> targets;
     for (const Digest& key : few) {
-      visits.push_back(visit(shard_of(key, chain.shards), now));
+      targets.push_back({shard_of(key, chain.shards), &key});
     }
-    for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-      for (size_t at = 0; at < few.size(); ++at) {
-        prefetch(visits[at], few[at], step);
-      }
-    }
+    const Few<Visit> visits = prepare(targets, now);
     for (size_t at = 0; at < few.size(); ++at) {
       probed.answers.push_back(probe_one(visits[at], client, chain.owner, few[at]));
     }
@@ -129,6 +122,41 @@ void LaneReader::refuse(Client& client, const ShardRequest& request) {
   }
 }
 
+// Locks the lanes, and has the keys wait for memory together.
+LaneReader::Few<LaneReader::Visit> LaneReader::prepare(const Few<Target>& targets, Time now) {
+  for (const Target& target : targets) {
+    Lane* lane = target.key != nullptr ? visit(target.shard, now).lane : nullptr;
+    if (lane != nullptr && lane->named[stripe_of(*target.key)]) {
+      await_pass(*lane);
+    }
+  }
+  Few<Visit> visits;
+  for (const Target& target : targets) {
+    visits.push_back(visit(target.shard, now));
+  }
+  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+    for (size_t at = 0; at < targets.size(); ++at) {
+      const Digest* key = targets[at].key;
+      if (key != nullptr && visits[at].lane != nullptr && may_read(*visits[at].lane, *key)) {
+        visits[at].shard->shared_state().prefetch_for_reading(*key, step);
+      }
+    }
+  }
+  return visits;
+}
+
+// That is sooner and cheaper than an answer by the writer, unless the writer has lost its core.
+void LaneReader::await_pass(Lane& lane) {
+  const uint64_t last = lane.passes;
+  if (std::exchange(lane.awaited_after, last) == last) {
+    return;
+  }
+  end_visits();
+  for (int tries = 0; tries < kTriesForAPass && lane.passes == last; ++tries) {
+    relax();
+  }
+}
+
 // A writer holds one lane at a time, so this thread may hold any number.
 LaneReader::Visit LaneReader::visit(GroupId id, Time now) {
   if (const auto known = std::ranges::find(visits_, id, &Visit::id); known != visits_.end()) {
@@ -158,12 +186,6 @@ void LaneReader::end_visits() {
   visits_.clear();
   for (Shard* shard : overflowing) {
     shard->empty_lanes();
-  }
-}
-
-void LaneReader::prefetch(const Visit& visit, const Digest& key, int step) {
-  if (visit.lane != nullptr && may_read(*visit.lane, key)) {
-    visit.shard->shared_state().prefetch_for_reading(key, step);
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "base/ticker.h"
 #include "master/core/lanes/lane.h"
+#include "master/core/shard_state/record_table.h"
 #include "master/core/shared.h"
 
 namespace poolkv::master {
@@ -50,10 +52,19 @@ class LaneReader {
     Lane* lane = nullptr;
   };
 
+  struct Target {
+    GroupId shard{};
+    const Digest* key = nullptr;  // If it is to be read.
+  };
+
+  template <class T>
+  using Few = absl::InlinedVector<T, RecordTable::kPrefetchKeys>;
+
+  Few<Visit> prepare(const Few<Target>& targets, Time now);
+  void await_pass(Lane& lane);
   Visit visit(GroupId id, Time now);
   void end_visits();
   void deliver(GroupId id, Notices& notices);
-  static void prefetch(const Visit& visit, const Digest& key, int step);
   protocol::Vote probe_one(const Visit& visit, Client& client, Incarnation asker,
                            const Digest& key);
   void serve_one(const Visit& visit, Client& client, const protocol::ShardRequest& request,

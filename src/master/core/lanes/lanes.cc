@@ -17,6 +17,7 @@ Time Lanes::pass(const Stripes& named, const View& view, Time now) {
     lane.named = named;
     lane.view = view;
     lane.passed = now;
+    lane.passes.store(lane.passes.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
     lane.latest = std::max(lane.latest, now);
     latest = std::max(latest, lane.latest);
   }
