@@ -88,7 +88,7 @@ void Simulation::restart_owners_in_turn() {
     const bool is_long = world_.chance(0.1);
     set_traffic(!is_long);
     world_.run_for(is_long ? 2 * protocol::kRepairAfterCrash : world_.between(0ms, 500ms));
-    owner.start();
+    owner.start_if_dead();
     await([&] { return owner.core().is_ready(owner.clock()) ? "" : "an heir is not ready"; });
   }
   set_traffic(false);
