@@ -11,7 +11,7 @@ option(POOLKV_SABOTAGE "Let tests switch safety mechanisms off; never for a real
 # not measured. Turn it on for tests, through the presets. See journal/races.md.
 set(POOLKV_SANITIZE "" CACHE STRING "Sanitizers, as -fsanitize takes them")
 
-set(programs poolkv poolkv-master poolkv-owner poolkv-bench)
+set(programs poolkv poolkv-master poolkv-owner poolkv-keeper poolkv-bench)
 
 include(cmake/compiler.cmake)
 include(cmake/libraries.cmake)
@@ -37,6 +37,7 @@ add_subdirectory(src/service)
 add_subdirectory(src/admin)
 add_subdirectory(src/consensus)
 add_subdirectory(src/owner)
+add_subdirectory(src/keeper)
 add_subdirectory(src/master)
 add_subdirectory(src/cli)
 add_subdirectory(bench)

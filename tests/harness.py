@@ -157,6 +157,7 @@ class Node:
         self._log = directory / f"{self.name}.restarted.log"
         self._child: subprocess.Popen[bytes] | None = None
         self._killed = False
+        self._may_keep_pool = False
 
     @property
     def data_dir(self) -> Path:
@@ -197,7 +198,17 @@ class Node:
         self._await_end()
         assert not self._child or self._child.returncode == 0
 
+    def stop_for_restart(self) -> None:
+        os.kill(self.pid, signal.SIGUSR2)
+        assert not self.exit_status()
+
+    def crash(self) -> None:
+        """Only the process fails."""
+        os.kill(self.pid, signal.SIGKILL)
+        self.exit_status()
+
     def kill(self) -> None:
+        self._may_keep_pool = False
         if self.is_running():
             os.kill(self.pid, signal.SIGKILL)
         self._await_end()
@@ -205,6 +216,7 @@ class Node:
     def exit_status(self) -> int | None:
         """Waits until it ends by itself. Only a restarted node's status is known."""
         self._await_end()
+        self._may_keep_pool = True
         return self._child.returncode if self._child else None
 
     def _await_end(self) -> None:
@@ -221,9 +233,13 @@ class Node:
             self._child.wait()
 
     def restart(self, argv: list[str] | None = None) -> None:
+        """An owner comes back empty, as on a new machine, unless `exit_status` saw it end."""
+        argv = argv or self.argv
+        if not self._may_keep_pool and str(BIN / "poolkv-owner") in map(str, argv):
+            argv = [*argv, "--fresh"]
         self.kill()
         with self._log.open("ab") as log:
-            self._child = subprocess.Popen(argv or self.argv, stdout=log, stderr=log)
+            self._child = subprocess.Popen(argv, stdout=log, stderr=log)
         self.pid = self._child.pid
         self._killed = False
 
@@ -246,11 +262,14 @@ def address_of(buffer) -> int:
     return np.frombuffer(buffer, np.uint8).ctypes.data
 
 
-def pool_files(owner: Node) -> Iterator[Path]:
+def pool_files(owner: Node) -> list[Path]:
+    """Each once, though the owner has it open for its keeper too."""
+    by_inode = {}
     for path in Path(f"/proc/{owner.pid}/fd").iterdir():
         with suppress(FileNotFoundError):
             if "poolkv-pool" in os.readlink(path):
-                yield path
+                by_inode[path.stat().st_ino] = path
+    return list(by_inode.values())
 
 
 @contextmanager
@@ -310,6 +329,7 @@ class Cluster:
         nodes = json.loads((self.dir / "cluster.json").read_text())
         self.masters = [Node(entry, self.dir) for entry in nodes["masters"]]
         self.owners = [Node(entry, self.dir) for entry in nodes["owners"]]
+        self.keepers = [Node(entry, self.dir) for entry in nodes.get("keepers", [])]
 
     def connect(self, owner: int) -> poolkv.Client:
         self._clients.append(self.owners[owner].connect())
@@ -342,7 +362,7 @@ class Cluster:
         """Fails if a node crashed, as it does at a broken invariant or a sanitizer's finding."""
         for client in self._clients:
             client.close()
-        nodes = self.masters + self.owners
+        nodes = self.masters + self.owners + self.keepers
         crashed = [node.name for node in nodes if node.died_by_itself()]
         for node in nodes:
             node.kill()

@@ -96,6 +96,11 @@ enum class Safeguard {
   kDisinheritRemoved,    // and not if that owner was removed.
   kKeepSightings,        // An heir is a witness of all that its predecessors have seen.
   kVoidBeforeResigning,  // An owner gives up a lease only when its workers cannot use it.
+  // A pool that outlives its owner.
+  kClearEndedRows,       // The table ceases to list a value before its revocation is confirmed.
+  kOutlastOldIndex,      // The successor changes no room while the old index may give hits,
+  kOutlastOldTransfers,  // while a receiver may believe what is sent from it,
+  kKeepOldReservations,  // or while a former worker may write to it.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

@@ -24,6 +24,10 @@ Fd::~Fd() {
   }
 }
 
+Fd Fd::duplicate() const {
+  return Fd(fcntl(fd_, F_DUPFD_CLOEXEC, 0));
+}
+
 Error errno_error(std::string_view what) {
   const std::string reason = std::generic_category().message(errno);
   return {ErrorCode::kSystem, std::string(what) + ": " + reason};

@@ -18,6 +18,7 @@ class Fd {
   ~Fd();
 
   int get() const { return fd_; }
+  Fd duplicate() const;  // Empty if that fails.
   explicit operator bool() const { return fd_ >= 0; }
 
  private:

@@ -70,6 +70,10 @@ int up(Flags& flags, const Arguments& arguments) {
   // cluster or give it orders. Turn it on to look at the traffic, on a machine that is yours alone.
   // See journal/securing-links.md.
   bool no_tls = false;
+  // Saves a small process for each owner, and has a killed owner's values repaired sooner. Off,
+  // since every restart then empties a pool. Turn it on to see a fleet without keepers. See
+  // journal/keeping-the-pool.md.
+  bool no_keepers = false;
   // Gives the terminal back; there is no gain to measure, and no journal entry. Off, so that Ctrl-C
   // leaves nothing running. Turn it on in a script, and end with `poolkv down`.
   bool detach = false;
@@ -87,6 +91,7 @@ int up(Flags& flags, const Arguments& arguments) {
             "allow too few --shard-replicas to outlive any minority of the masters");
   flags.add_size("--max-value", settings.max_value_bytes, "the largest value");
   flags.add("--no-tls", no_tls, "make no credentials");
+  flags.add("--no-keepers", no_keepers, "let each pool end with its owner");
   flags.add_choice("--trust-memory", trust_memory, {"auto", "yes", "no"},
                    "whether views go unverified (auto)");
   flags.add("--master-flags", master_flags, "more flags for each master, with spaces between");
@@ -99,6 +104,7 @@ int up(Flags& flags, const Arguments& arguments) {
     return exit_status(parsed);
   }
   options.tls = !no_tls;
+  options.keepers = !no_keepers;
   options.master_flags = words_of(master_flags);
   options.owner_flags = words_of(owner_flags);
   if (!trust_memory.empty()) {

@@ -16,6 +16,9 @@ LeaseTable::LeaseTable(Mapping memory, uint32_t slots)
       counts_(memory_.at<std::atomic<uint64_t>>(sizeof(Header))) {}
 
 bool LeaseTable::holds(SlotId slot) const {
+  if (raw(slot) >= slots_) {
+    return false;  // The worker is a predecessor's, whose pool was smaller.
+  }
   // The word is read again, since a claim may have become a view just before the worker closed.
   return counts_[raw(slot)] != 0 && (!has_closed() || counts_[raw(slot)] % kClaim != 0);
 }

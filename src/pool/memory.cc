@@ -30,9 +30,13 @@ std::byte* reserve_aligned(uint64_t bytes) {
 
 }  // namespace
 
-Result<Mapping> Mapping::of(const Fd& file, uint64_t bytes, Access access) {
+uint64_t size_of(const Fd& file) {
   struct stat status {};
-  if (fstat(file.get(), &status) != 0 || static_cast<uint64_t>(status.st_size) < bytes) {
+  return fstat(file.get(), &status) == 0 ? status.st_size : 0;
+}
+
+Result<Mapping> Mapping::of(const Fd& file, uint64_t bytes, Access access) {
+  if (size_of(file) < bytes) {
     return Error{ErrorCode::kSystem, "the owner's shared memory is smaller than its layout"};
   }
   bytes = round_up(bytes, getpagesize());

@@ -50,6 +50,8 @@ class Mapping {
 // well, and maps them writable if the mapping is.
 void map_ahead(ByteSpan bytes);
 
+uint64_t size_of(const Fd& file);  // Zero if it cannot be told.
+
 // A memfd, and its creator's writable mapping of it.
 struct SharedMemory {
   Fd file;

@@ -18,11 +18,17 @@ void add_if_intact(LeaseTable& table, ReadHistograms& sum) {
 
 }  // namespace
 
-Result<std::unique_ptr<Pool>> Pool::create(uint64_t bytes, HugePages huge) {
+Result<> check_pool_size(uint64_t bytes) {
   if (bytes < kSmallestPool || bytes > kLargestPool) {
     return Error{ErrorCode::kInvalidArgument, "--pool must be between 1 MiB and 8 TiB"};
   }
-  Result<Segments> segments = create_segments(bytes, huge);
+  return {};
+}
+
+Result<std::unique_ptr<Pool>> Pool::create(uint64_t bytes, HugePages huge, KeptSegments kept) {
+  const Result<> checked = check_pool_size(bytes);
+  Result<Segments> segments =
+      checked ? create_segments(bytes, huge, std::move(kept)) : checked.error();
   if (!segments) {
     return segments.error();
   }
@@ -59,6 +65,12 @@ MutableByteSpan Pool::bytes(Extent extent) const {
 void Pool::add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases) {
   const std::lock_guard lock(workers_mutex_);
   workers_.push_back({worker, std::move(leases)});
+  last_worker_ = std::max(last_worker_, worker);
+}
+
+WorkerId Pool::last_worker() const {
+  const std::lock_guard lock(workers_mutex_);
+  return last_worker_;
 }
 
 bool Pool::remove_worker(WorkerId worker) {

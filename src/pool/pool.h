@@ -12,12 +12,15 @@
 
 namespace poolkv::pool {
 
+Result<> check_pool_size(uint64_t bytes);
+
 // The owner's side of all that it shares with its workers.
 class Pool final : public SharedIndexWriter {
  public:
   // Backs every byte before it returns.
   static Result<std::unique_ptr<Pool>> create(uint64_t bytes,
-                                              HugePages huge = HugePages::kIfOffered);
+                                              HugePages huge = HugePages::kIfOffered,
+                                              KeptSegments kept = {});
 
   // These are for any thread.
   uint64_t size() const { return size_; }
@@ -30,6 +33,7 @@ class Pool final : public SharedIndexWriter {
   Annex& annex() const { return *annex_.mapping.at<Annex>(0); }
   uint32_t slots_used() const { return slots_used_; }  // Every slot ever shown or lent is below it.
   void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
+  WorkerId last_worker() const;         // The highest that has been added.
   bool remove_worker(WorkerId worker);  // Ends its leases. False if it was removed already.
   void add_read_histograms(ReadHistograms& sum) const;  // Of all the workers that there have been.
 
@@ -60,6 +64,7 @@ class Pool final : public SharedIndexWriter {
 
   mutable std::mutex workers_mutex_;
   std::vector<Worker> workers_;
+  WorkerId last_worker_{};
   ReadHistograms reads_of_former_workers_{};
 };
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
@@ -20,21 +21,16 @@ constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which is newer than Debi
 // What one thread backs at a time.
 constexpr uint64_t kStepBytes = 32 * kMiB;
 
-Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes) {
-  std::vector<SharedMemory> segments;
-  for (size_t i = 0; i < segment_count(pool_bytes); ++i) {
-    auto segment = share_memory("poolkv-pool", segment_bytes(pool_bytes, i), Writers::kAnyone);
-    if (!segment) {
-      return segment.error();
-    }
-    segments.push_back(*std::move(segment));
+Result<SharedMemory> map_kept(Fd file) {
+  Result<Mapping> mapping = Mapping::of(file, size_of(file), Access::kReadWrite);
+  if (!mapping) {
+    return mapping.error();
   }
-  return segments;
+  return SharedMemory{std::move(file), *std::move(mapping)};
 }
 
 // Waits only while memory is coming back, as it does from the pool of an owner that has just ended.
-Result<> await_memory(uint64_t pool_bytes) {
-  const uint64_t needed = pool_bytes + overhead(pool_bytes);
+Result<> await_memory(uint64_t needed) {
   AvailableMemory available = available_memory();
   while (available.bytes < needed) {
     std::this_thread::sleep_for(500ms);
@@ -81,17 +77,23 @@ std::optional<uint64_t> back(const SharedMemory& segment, uint64_t offset, bool 
   return huge;
 }
 
-Result<Segments> back_in_parallel(std::vector<SharedMemory> segments, bool collapse) {
+Result<> back_in_parallel(Segments& all, bool collapse) {
+  std::vector<const SharedMemory*> segments;
+  for (const SharedMemory& segment : all.memory) {
+    if (has_lost_pages(segment)) {
+      segments.push_back(&segment);
+    }
+  }
   // Neighbouring steps are in different files, so that the threads share few of the kernel's locks.
   const uint64_t steps_in_segment =
-      round_up(segments[0].mapping.bytes().size(), kStepBytes) / kStepBytes;
+      round_up(all.memory[0].mapping.bytes().size(), kStepBytes) / kStepBytes;
   const uint64_t steps = steps_in_segment * segments.size();
   std::atomic<uint64_t> next = 0;
   std::atomic<uint64_t> huge_bytes = 0;
   std::atomic<bool> failed = false;
   const auto work = [&] {
     for (uint64_t step = next++; step < steps && !failed; step = next++) {
-      const SharedMemory& segment = segments[step % segments.size()];
+      const SharedMemory& segment = *segments[step % segments.size()];
       const uint64_t offset = step / segments.size() * kStepBytes;
       if (offset >= segment.mapping.bytes().size()) {
         continue;
@@ -113,7 +115,8 @@ Result<Segments> back_in_parallel(std::vector<SharedMemory> segments, bool colla
     return Error{ErrorCode::kSystem,
                  "not enough memory to back the pool; give a smaller --pool, or free some memory"};
   }
-  return Segments{std::move(segments), huge_bytes};
+  all.huge_page_bytes += huge_bytes;
+  return {};
 }
 
 }  // namespace
@@ -126,15 +129,49 @@ uint64_t segment_bytes(uint64_t pool_bytes, size_t segment) {
   return round_up(std::min(kSegmentBytes, pool_bytes - segment * kSegmentBytes), kHugePageBytes);
 }
 
-Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge) {
-  if (Result<> enough = await_memory(pool_bytes); !enough) {
+bool has_lost_pages(const SharedMemory& segment) {
+  struct stat file {};
+  return fstat(segment.file.get(), &file) != 0 || file.st_blocks * S_BLKSIZE < file.st_size;
+}
+
+Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge, KeptSegments kept) {
+  Segments segments{.huge_page_bytes = kept.huge_page_bytes};
+  std::vector<SharedMemory>& memory = segments.memory;
+  for (Fd& file : kept.files) {
+    Result<SharedMemory> segment = map_kept(std::move(file));
+    if (!segment) {
+      return segment.error();
+    }
+    memory.push_back(*std::move(segment));
+  }
+  // No file can grow, so a short one is copied. Those who still use it see no change.
+  SharedMemory outgrown;
+  if (!memory.empty() &&
+      size_of(memory.back().file) < segment_bytes(pool_bytes, memory.size() - 1)) {
+    outgrown = std::move(memory.back());
+    memory.pop_back();
+    segments.huge_page_bytes -= std::min(segments.huge_page_bytes, size_of(outgrown.file));
+  }
+  const size_t first_new = memory.size();
+  const uint64_t new_bytes = pool_bytes - std::min(pool_bytes, first_new * kSegmentBytes);
+  if (Result<> enough = await_memory(new_bytes + overhead(pool_bytes)); !enough) {
     return enough.error();
   }
-  auto segments = share_segments(pool_bytes);
-  if (!segments) {
-    return segments.error();
+  while (memory.size() < segment_count(pool_bytes)) {
+    auto segment =
+        share_memory("poolkv-pool", segment_bytes(pool_bytes, memory.size()), Writers::kAnyone);
+    if (!segment) {
+      return segment.error();
+    }
+    memory.push_back(*std::move(segment));
   }
-  return back_in_parallel(*std::move(segments), huge == HugePages::kIfOffered);
+  if (Result<> backed = back_in_parallel(segments, huge == HugePages::kIfOffered); !backed) {
+    return backed.error();
+  }
+  if (outgrown.file) {
+    std::ranges::copy(outgrown.mapping.bytes(), memory[first_new].mapping.bytes().begin());
+  }
+  return segments;
 }
 
 }  // namespace poolkv::pool

@@ -16,11 +16,19 @@ struct Segments {
   uint64_t huge_page_bytes = 0;  // How much of it lies in huge pages.
 };
 
+// Those of a predecessor's pool, which was no larger.
+struct KeptSegments {
+  std::vector<Fd> files;
+  uint64_t huge_page_bytes = 0;
+};
+
+bool has_lost_pages(const SharedMemory& segment);
+
 size_t segment_count(uint64_t pool_bytes);
 uint64_t segment_bytes(uint64_t pool_bytes, size_t segment);
 
 // Backs every page now, on all cores, so that too little memory is an error here and not a signal
-// later.
-Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge);
+// later. The kept bytes stay at their offsets.
+Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge, KeptSegments kept = {});
 
 }  // namespace poolkv::pool

@@ -140,16 +140,17 @@ Result<std::vector<std::string>> masters_in_config(const std::string& path) {
   return addresses_of(*masters);
 }
 
-sigset_t block_stop_signals() {
+sigset_t block_stop_signals(std::initializer_list<int> numbers) {
   sigset_t signals;
   sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
+  for (const int number : numbers) {
+    sigaddset(&signals, number);
+  }
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
 
-Result<Endpoints> start_daemon(const DaemonOptions& options) {
+Result<> prepare_process(const DaemonOptions& options) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_descriptors();
@@ -159,14 +160,20 @@ Result<Endpoints> start_daemon(const DaemonOptions& options) {
   if (auto done = check_name("zone", options.zone); !done && !options.zone.empty()) {
     return done.error();
   }
-  if (auto done = start_logging(options); !done) {
+  return start_logging(options);
+}
+
+Result<Endpoints> start_daemon(const DaemonOptions& options) {
+  if (auto done = prepare_process(options); !done) {
     return done.error();
   }
   return open_endpoints(options);
 }
 
-StopSignals::StopSignals(net::EventLoop& loop, net::EventLoop::Task task) : loop_(loop) {
-  const sigset_t signals = block_stop_signals();
+StopSignals::StopSignals(net::EventLoop& loop, net::EventLoop::Task task,
+                         std::initializer_list<int> numbers)
+    : loop_(loop) {
+  const sigset_t signals = block_stop_signals(numbers);
   fd_ = Fd(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   POOLKV_CHECK(fd_);
   loop_.watch(fd_.get(), EPOLLIN, [this, task = std::move(task)](uint32_t) {

@@ -53,17 +53,21 @@ struct Endpoints {
   net::Credentials http_credentials;  // None on loopback, or with --plain-http.
 };
 
-// Keeps SIGTERM and SIGINT for StopSignals, in this thread and those that it starts.
-sigset_t block_stop_signals();
+// Keeps these for StopSignals, in this thread and those that it starts.
+sigset_t block_stop_signals(std::initializer_list<int> numbers = {SIGTERM, SIGINT});
 
-// Call before any thread starts. Sets up logging (spdlog), signals and limits, loads the
-// credentials and opens both ports. Refuses to listen beyond loopback without credentials.
+// Call before any thread starts. Sets up logging (spdlog), signals and limits.
+Result<> prepare_process(const DaemonOptions& options);
+
+// Does that, loads the credentials and opens both ports. Refuses to listen beyond loopback without
+// credentials.
 Result<Endpoints> start_daemon(const DaemonOptions& options);
 
-// Runs a task on the loop at each SIGTERM or SIGINT, including one that came since `start_daemon`.
+// Runs a task on the loop at each of these, including one that came since they were blocked.
 class StopSignals {
  public:
-  StopSignals(net::EventLoop& loop, net::EventLoop::Task task);
+  StopSignals(net::EventLoop& loop, net::EventLoop::Task task,
+              std::initializer_list<int> numbers = {SIGTERM, SIGINT});
   ~StopSignals();
 
  private:

@@ -75,7 +75,7 @@ Result<Cluster> read_cluster(const std::string& dir) {
   try {
     const Json json = Json::parse(file);
     return Cluster{dir, json.at("credentials"), nodes_in(json.at("masters")),
-                   nodes_in(json.at("owners"))};
+                   nodes_in(json.at("owners")), nodes_in(json.value("keepers", Json::array()))};
   } catch (const Json::exception& error) {
     return Error{ErrorCode::kInvalidArgument,
                  path + " is not as `poolkv up` writes it: " + error.what()};
@@ -85,7 +85,8 @@ Result<Cluster> read_cluster(const std::string& dir) {
 Result<> write_cluster(const Cluster& cluster) {
   const Json json = {{"credentials", cluster.credentials},
                      {"masters", describe(cluster.masters)},
-                     {"owners", describe(cluster.owners)}};
+                     {"owners", describe(cluster.owners)},
+                     {"keepers", describe(cluster.keepers)}};
   const std::string path = cluster.dir + "/cluster.json";
   const std::string draft = path + ".new";  // So that nobody ever reads half of it.
   std::remove(draft.c_str());

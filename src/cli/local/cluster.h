@@ -16,7 +16,7 @@ struct Node {
   std::string http;
   std::string log;
   std::string data_dir;  // A master's.
-  std::string socket;    // An owner's.
+  std::string socket;    // An owner's, or a keeper's.
 };
 
 struct Cluster {
@@ -24,8 +24,9 @@ struct Cluster {
   std::string credentials;  // The operator's folder. Empty without TLS.
   std::vector<Node> masters;
   std::vector<Node> owners;
+  std::vector<Node> keepers;  // One for each owner, or none.
 
-  std::vector<Node> nodes() const;
+  std::vector<Node> nodes() const;  // Without the keepers.
   Result<admin::Access> access() const;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/private_path.h"
 #include "cli/local/process.h"
+#include "keeper/messages.h"
 
 namespace poolkv::local {
 namespace {
@@ -32,6 +33,9 @@ Result<> clear_out(const Cluster& old) {
                  fmt::format("a cluster is running in {0}; stop it with `poolkv down --dir {0}`, "
                              "or choose another --dir",
                              old.dir)};
+  }
+  if (Result<> killed = kill_nodes(old.keepers); !killed) {
+    return killed;
   }
   std::error_code shows_in_the_next_step;
   if (is_there(credentials_in(old.dir) / kMarkOfUp)) {
@@ -128,8 +132,10 @@ void remove_sockets(const Cluster& cluster) {
     if (!check_private(folder)) {
       continue;
     }
-    if (fs::is_socket(owner.socket, ignored)) {
-      fs::remove(owner.socket, ignored);
+    for (const std::string& socket : {owner.socket, keeper::socket_beside(owner.socket)}) {
+      if (fs::is_socket(socket, ignored)) {
+        fs::remove(socket, ignored);
+      }
     }
     if (!fs::equivalent(folder, cluster.dir, ignored)) {
       fs::remove(folder, ignored);

@@ -36,7 +36,7 @@ Result<> format_disks(const Cluster& cluster, const protocol::Settings& settings
 }
 
 Result<> start_all(Cluster& cluster, Lifetime lifetime) {
-  for (std::vector<Node>* nodes : {&cluster.masters, &cluster.owners}) {
+  for (std::vector<Node>* nodes : {&cluster.keepers, &cluster.masters, &cluster.owners}) {
     for (Node& node : *nodes) {
       if (auto started = start_node(node, lifetime); !started) {
         return started;
@@ -107,7 +107,7 @@ Result<> bring_up(Cluster& cluster, const LaunchOptions& options) {
     done = start_all(cluster, options.lifetime);
   }
   if (done) {
-    done = await(cluster, deadline, [&] { return check_health(cluster); });
+    done = await_health(cluster, deadline);
   }
   // An owner that has yet to reach the probe's shard would hear nothing of the copy that it holds,
   // and keep it for a whole placement lease.
@@ -116,10 +116,17 @@ Result<> bring_up(Cluster& cluster, const LaunchOptions& options) {
       done = await(cluster, deadline, [&] { return as_worker_of(cluster.owners[i], step); });
     }
   }
+  for (size_t i = 0; done && i < cluster.keepers.size(); ++i) {
+    done = check_running(cluster.keepers[i]);
+  }
   return done;
 }
 
 }  // namespace
+
+Result<> await_health(const Cluster& cluster, Time deadline) {
+  return await(cluster, deadline, [&] { return check_health(cluster); });
+}
 
 Result<Cluster> launch(LaunchOptions options) {
   if (options.owners < options.settings.replicas) {
@@ -151,6 +158,9 @@ Result<Cluster> launch(LaunchOptions options) {
 
 Result<> stop(const Cluster& cluster) {
   Result<> killed = kill_nodes(cluster.nodes());
+  if (killed) {
+    killed = kill_nodes(cluster.keepers);
+  }
   if (killed) {
     remove_sockets(cluster);
   }

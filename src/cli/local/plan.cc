@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "keeper/messages.h"
+
 namespace poolkv::local {
 namespace {
 
@@ -27,16 +29,20 @@ std::vector<Node> plan_nodes(char letter, unsigned subnet, unsigned count, const
   return nodes;
 }
 
+std::string program_for(std::string_view job, const LaunchOptions& options) {
+  const std::string programs = options.programs.empty()
+                                   ? std::filesystem::read_symlink("/proc/self/exe").parent_path()
+                                   : std::filesystem::absolute(options.programs);
+  return fmt::format("{}/poolkv-{}", programs, job);
+}
+
 std::vector<std::string> common_argv(const Node& node, size_t number, net::Role role,
                                      const Cluster& cluster, const LaunchOptions& options) {
   std::vector<std::string> masters;
   for (const Node& master : cluster.masters) {
     masters.push_back(master.name + "=" + master.address);
   }
-  const std::string programs = options.programs.empty()
-                                   ? std::filesystem::read_symlink("/proc/self/exe").parent_path()
-                                   : std::filesystem::absolute(options.programs);
-  std::vector<std::string> argv = {fmt::format("{}/poolkv-{}", programs, name_of(role))};
+  std::vector<std::string> argv = {program_for(name_of(role), options)};
   append(argv, {"--name", node.name, "--listen", node.address, "--http", node.http});
   append(argv, {"--masters", fmt::to_string(fmt::join(masters, ","))});
   if (options.zones > 0) {
@@ -52,6 +58,15 @@ std::string socket_path(const std::string& dir, const std::string& name) {
   const std::string path = fmt::format("{}/{}.sock", dir, name);
   const bool fits = path.size() < sizeof sockaddr_un::sun_path;
   return fits ? path : fmt::format("/tmp/poolkv-{:016x}/{}.sock", entropy(), name);
+}
+
+Node plan_keeper(size_t number, const Node& owner, const LaunchOptions& options) {
+  const std::string name = fmt::format("k{}", number);
+  const std::string socket = keeper::socket_beside(owner.socket);
+  return {.name = name,
+          .argv = {program_for("keeper", options), "--socket", socket},
+          .log = fmt::format("{}/{}.log", options.dir, name),
+          .socket = socket};
 }
 
 }  // namespace
@@ -75,6 +90,9 @@ Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports) {
     append(owner.argv, {"--machine", owner.name, "--socket", owner.socket});
     append(owner.argv, {"--pool", std::to_string(options.pools[i % options.pools.size()])});
     append(owner.argv, options.owner_flags);
+    if (options.keepers) {
+      cluster.keepers.push_back(plan_keeper(i, owner, options));
+    }
   }
   return cluster;
 }

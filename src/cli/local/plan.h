@@ -13,6 +13,7 @@ struct LaunchOptions {
   std::vector<uint64_t> pools = {256 * kMiB};  // The owners take these sizes in turn.
   protocol::Settings settings;
   bool tls = true;
+  bool keepers = true;
   std::vector<std::string> master_flags;
   std::vector<std::string> owner_flags;
   std::string programs;  // The folder with the daemons. By default, that of this program.

@@ -88,6 +88,16 @@ Result<> start_node(Node& node, Lifetime lifetime) {
   return node.pid > 0 ? Result<>() : errno_error("cannot start " + node.name);
 }
 
+Result<> start_node_afresh(Node& node, Lifetime lifetime) {
+  Node fresh = node;
+  if (!node.socket.empty()) {
+    fresh.argv.emplace_back("--fresh");
+  }
+  Result<> started = start_node(fresh, lifetime);
+  node.pid = fresh.pid;
+  return started;
+}
+
 Result<> check_running(const Node& node) {
   return waitpid(node.pid, nullptr, WNOHANG) == 0 ? Result<>() : failure_of(node);
 }
@@ -125,10 +135,10 @@ void refresh_pids(Cluster& cluster) {
   }
 }
 
-Result<> kill_nodes(const std::vector<Node>& nodes) {
+Result<> kill_nodes(const std::vector<Node>& nodes, int signal) {
   const std::vector<Fd> processes = find_processes(nodes);
   for (const Fd& process : processes) {
-    if (syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH) {
+    if (syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0) != 0 && errno != ESRCH) {
       return errno_error("cannot stop a node");
     }
   }

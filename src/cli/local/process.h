@@ -1,5 +1,7 @@
 #pragma once
 
+#include <csignal>
+
 #include "cli/local/cluster.h"
 
 namespace poolkv::local {
@@ -11,6 +13,9 @@ enum class Lifetime : uint8_t {
 
 // Runs the node's `argv` as a child in a session of its own, writing to its log, and sets its pid.
 Result<> start_node(Node& node, Lifetime lifetime);
+
+// The same, but an owner drops the pool that its keeper holds.
+Result<> start_node_afresh(Node& node, Lifetime lifetime);
 
 // An error that quotes the end of the log, if this child has ended. Reaps it.
 Result<> check_running(const Node& node);
@@ -26,6 +31,6 @@ std::vector<Fd> find_processes(const std::vector<Node>& nodes);
 void refresh_pids(Cluster& cluster);
 
 // Returns once they are gone.
-Result<> kill_nodes(const std::vector<Node>& nodes);
+Result<> kill_nodes(const std::vector<Node>& nodes, int signal = SIGKILL);
 
 }  // namespace poolkv::local

@@ -1,6 +1,7 @@
 #include "owner/daemon/daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -28,13 +29,15 @@ std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
 Daemon::Daemon(const Options& options, Parts parts)
     : config_path_(options.daemon.config),
       drain_timeout_(options.drain_timeout),
+      restart_at_sigterm_(options.restart_at_sigterm),
       parts_(std::move(parts)),
-      memory_trust_(*parts_.pool, options.trust_memory, options.edac_dir),
+      memory_trust_(pool_, options.trust_memory, options.edac_dir,
+                    parts_.kept->last_words().memory_failed),
       links_(loop_, {net::Role::kOwner, parts_.identity.name}, parts_.credentials, *this),
       outbox_(links_),
       core_timer_(loop_, [] {}),  // It only wakes the loop, which acts after each round.
       transport_(transfer::TcpTransport::create(
-          segments_of(*parts_.pool), *this,
+          segments_of(pool_), *this,
           {.threads = options.transfer_threads,
            .credentials = parts_.credentials ? &parts_.credentials : nullptr,
            .encrypt = options.encrypt_data,
@@ -42,7 +45,7 @@ Daemon::Daemon(const Options& options, Parts parts)
            .spin = options.daemon.spin})),
       core_(parts_.identity, {entropy(), entropy()},
             Allegiance({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet),
-            {*this, *parts_.pool, *transport_}, entropy()),
+            parts_.kept->environment(*this, *transport_), entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();
@@ -92,16 +95,24 @@ void Daemon::act() {
 }
 
 Daemon::Ending Daemon::run() {
-  const service::StopSignals signals(loop_, [this] { on_stop_signal(); });
+  const service::StopSignals terms(loop_, [this] { on_stop_signal(restart_at_sigterm_); },
+                                   {SIGTERM});
+  const service::StopSignals interrupts(loop_, [this] { on_stop_signal(0s); }, {SIGINT});
+  const service::StopSignals restarts(loop_, [this] { on_restart_signal(); }, {kRestartSignal});
+  tend_pool();
   const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
   dial(parts_.inherited_fleet.masters);
   next_word_on_fleet_ = Clock::now() + kUsualTimeToChooseFleet;
   loop_.after_each_round([this] {
     act();
+    if (restart_from_) {
+      stop_when_ready_for_restart();
+    }
     loop_.poll_until(awaits_lookup_ ? last_read_ + PollBudget::kLongestPoll : Time{});
   });
   set_time_slice(kBriefSlice);
   loop_.run();
+  parts_.kept->give_up();  // Before the core is taken apart.
   return ending_;
 }
 
@@ -121,7 +132,9 @@ void Daemon::collect(service::Metrics& metrics) {
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
                 foreign_masters);
-  add_metrics(*parts_.pool, metrics);
+  metrics.gauge("owner_pool_kept", "1 while a keeper holds the pool, so that a restart keeps it.",
+                is_pool_kept_ ? 1 : 0);
+  add_metrics(pool_, metrics);
   pulls.at(raw(transfer::PullResult::kCorrupt)) += direct.corrupt;  // An alert watches this.
   add_metrics(pulls, metrics);
   add_metrics(direct, metrics);
@@ -130,14 +143,72 @@ void Daemon::collect(service::Metrics& metrics) {
   add_metrics(transport_->counters(), metrics);
 }
 
-void Daemon::on_stop_signal() {
-  if (leave_by_) {
+void Daemon::on_stop_signal(Duration delay) {
+  const bool is_second = std::exchange(has_had_stop_signal_, true);
+  if (is_second && restart_from_) {
+    exit_and_keep_pool();
+  } else if (is_second) {
     size_t last_copies = 0;
     tell([&](Time) { last_copies = core_.departure().last_copies(); });
     spdlog::warn("stopping at once, with what may be the last copies of {} values", last_copies);
     loop_.stop();
+  } else if (delay > 0s && !leave_by_) {
+    restart_from_ = restart_from_.value_or(Clock::now() + delay);
+  } else if (!leave_by_) {
+    begin_drain();
+  }
+}
+
+void Daemon::on_restart_signal() {
+  if (!leave_by_) {
+    restart_from_ = Clock::now();
+  }
+}
+
+void Daemon::tend_pool() {
+  const std::vector<WorkerId> gone = parts_.kept->tend();
+  is_pool_kept_ = parts_.kept->is_kept();
+  tell([&](Time now) {
+    core_.set_pool_kept(is_pool_kept_);
+    for (const WorkerId worker : gone) {
+      core_.on_worker_gone(worker, now);
+    }
+  });
+}
+
+void Daemon::stop_when_ready_for_restart() {
+  if (is_pool_kept_ && Clock::now() < *restart_from_) {
     return;
   }
+  tend_pool();
+  bool may_stop = false;
+  tell([&](Time now) {
+    has_announced_restart_ =
+        is_pool_kept_ && (has_announced_restart_ || core_.announce_restart(now));
+    may_stop = has_announced_restart_ && core_.may_stop_for_restart(now);
+  });
+  if (may_stop) {
+    exit_and_keep_pool();
+  }
+  if (!has_announced_restart_) {
+    spdlog::warn("a restart cannot keep this pool, since {}",
+                 is_pool_kept_ ? "`poolkv upgrade finish` is still to come, or this owner has not "
+                                 "joined or is being drained"
+                               : "no keeper holds it");
+    begin_drain();
+  }
+}
+
+// It ends as if it were killed, so that a successor finds the pool in only one kind of state.
+void Daemon::exit_and_keep_pool() {
+  spdlog::info("stopping for a restart: the keeper has the pool");
+  const std::lock_guard lock(mutex_);
+  parts_.kept->void_index();
+  _exit(0);
+}
+
+void Daemon::begin_drain() {
+  restart_from_.reset();
   spdlog::info(
       "moving values away for {}, and last copies for as long as it takes; a second signal stops "
       "at once",
@@ -248,6 +319,7 @@ void Daemon::look_for_lost_masters() {
 
 void Daemon::do_chores() {
   last_chores_ = Clock::now();
+  tend_pool();
   if (!former_addresses_.empty()) {
     give_up_former_addresses();
   }
@@ -288,6 +360,7 @@ void Daemon::stop_when_drained() {
   const bool is_drained = core_.departure().is_drained();
   const bool complains = !goes && now > *leave_by_ + 1s && complaints_.due(now);
   const size_t last_copies = complains ? core_.departure().last_copies() : 0;
+  const bool has_unreclaimed = core_.unreclaimed() > 0;
   lock.unlock();
   if (complains) {
     spdlog::warn(
@@ -300,6 +373,9 @@ void Daemon::stop_when_drained() {
   }
   if (!goes) {
     return;
+  }
+  if (has_unreclaimed) {
+    exit_and_keep_pool();
   }
   if (is_drained) {
     spdlog::info("stopping: nothing is left to move");
@@ -336,21 +412,21 @@ bool Daemon::lend_links(WorkerId worker, const protocol::Lent& lent) {
 
 void Daemon::start_move(const Move& move) {
   mover_.post([this, move] {
-    copy_bytes(parts_.pool->bytes(move.from), parts_.pool->bytes(move.to).data());
+    copy_bytes(pool_.bytes(move.from), pool_.bytes(move.to).data());
     tell([&](Time now) { core_.on_moved(move, now); });
     act();
   });
 }
 
 void Daemon::slide(Extent from, Extent to) {
-  std::memmove(parts_.pool->bytes(to).data(), parts_.pool->bytes(from).data(), from.size);
+  std::memmove(pool_.bytes(to).data(), pool_.bytes(from).data(), from.size);
 }
 
 void Daemon::start_checks(const std::vector<Check>& checks) {
   scrubber_.post([this, checks] {
     std::vector<size_t> mismatches;
     for (size_t index = 0; index < checks.size(); ++index) {
-      if (crc32c(parts_.pool->bytes(checks[index].extent)) != checks[index].checksum) {
+      if (crc32c(pool_.bytes(checks[index].extent)) != checks[index].checksum) {
         mismatches.push_back(index);
       }
     }
@@ -377,7 +453,7 @@ void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& se
   transport_->set_identity({fleet_id(settings), incarnation});
   loop_.post([this, incarnation, settings] {
     transport_->accept_from(std::move(parts_.listening));
-    parts_.gateway->admit(loop_, *parts_.pool, settings, *this);
+    parts_.gateway->admit(loop_, pool_, settings, *this);
     spdlog::info("joined the fleet as incarnation {}", raw(incarnation));
   });
 }
@@ -429,6 +505,14 @@ void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request)
 
 void Daemon::on_worker_gone(WorkerId worker) {
   tell([&](Time now) { core_.on_worker_gone(worker, now); });
+}
+
+void Daemon::on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) {
+  parts_.kept->add_worker(worker, peer, leases);
+}
+
+void Daemon::on_worker_removed(WorkerId worker) {
+  parts_.kept->remove_worker(worker);
 }
 
 void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result,

@@ -4,6 +4,7 @@
 
 #include "net/links/links.h"
 #include "owner/core/owner.h"
+#include "owner/daemon/kept_pool.h"
 #include "owner/daemon/memory_trust.h"
 #include "owner/daemon/metrics.h"
 #include "owner/daemon/options.h"
@@ -11,6 +12,8 @@
 #include "transfer/tcp/tcp_transport.h"
 
 namespace poolkv::owner {
+
+inline constexpr int kRestartSignal = SIGUSR2;
 
 // Joins the owner's core to the real world. The core has no thread: whichever thread has events
 // tells them to it under one mutex, and then makes the system calls that it asks for. Handing
@@ -26,7 +29,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
     std::vector<std::string> masters;
     net::Credentials credentials;
     Fd listening;
-    std::unique_ptr<pool::Pool> pool;
+    std::unique_ptr<KeptPool> kept;
     std::unique_ptr<Gateway> gateway;
     protocol::Affiliation inherited_fleet;
   };
@@ -52,7 +55,13 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   // Carries out what has been told. Once for many events, so that they share frames.
   void act();
 
-  void on_stop_signal();
+  // With a delay, it is a restart if the keeper still runs by then.
+  void on_stop_signal(Duration delay);
+  void on_restart_signal();
+  void begin_drain();
+  void tend_pool();
+  void stop_when_ready_for_restart();
+  [[noreturn]] void exit_and_keep_pool();
   void give_up_former_addresses();
   void look_for_lost_masters();
   void do_chores();
@@ -81,6 +90,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
   void on_worker_gone(WorkerId worker) override;
+  void on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) override;
+  void on_worker_removed(WorkerId worker) override;
 
   void on_pulled(transfer::PullId id, transfer::PullResult result,
                  transfer::PullTimes times) override;
@@ -94,8 +105,10 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   const std::string config_path_;
   const Duration drain_timeout_;
+  const Duration restart_at_sigterm_;
   const Time started_ = Clock::now();
   Parts parts_;
+  pool::Pool& pool_ = parts_.kept->pool();
   MemoryTrust memory_trust_;
 
   net::EventLoop loop_;
@@ -103,6 +116,10 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   Outbox outbox_;
   net::Timer core_timer_;
   std::optional<Time> leave_by_;
+  std::optional<Time> restart_from_;
+  bool has_announced_restart_ = false;
+  bool has_had_stop_signal_ = false;
+  std::atomic<bool> is_pool_kept_ = false;
   Ticker complaints_{kComplaintInterval};
   std::atomic<Time> last_chores_ = started_;
   Time last_read_;

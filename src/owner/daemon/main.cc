@@ -20,7 +20,7 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
   if (!masters) {
     return masters.error();
   }
-  const auto identity = identity_of(options, net::local_address(endpoints.listening.get()));
+  auto identity = identity_of(options, net::local_address(endpoints.listening.get()));
   if (!identity) {
     return identity.error();
   }
@@ -29,12 +29,11 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
   if (!gateway) {
     return gateway.error();
   }
-  auto pool =
-      pool::Pool::create(options.pool_bytes, options.no_huge_pages ? pool::HugePages::kNever
-                                                                   : pool::HugePages::kIfOffered);
+  auto pool = KeptPool::open(options);
   if (!pool) {
     return pool.error();
   }
+  identity->pool_bytes = (*pool)->pool().size();
   return Daemon::Parts{*identity,
                        service::addresses_of(*masters),
                        endpoints.credentials,
@@ -52,7 +51,8 @@ Result<Daemon::Ending> serve(const Options& options) {
     return parts.error();
   }
   spdlog::info("started with a pool of {}; owners reach it at {}, and workers at {}",
-               service::format_size(options.pool_bytes), parts->identity.address, options.socket);
+               service::format_size(parts->identity.pool_bytes), parts->identity.address,
+               options.socket);
   Daemon daemon(options, std::move(*parts));
   const service::Monitor monitor(
       *endpoints, {.last_turn = [&] { return daemon.last_turn(); },
@@ -66,6 +66,7 @@ int run(const Options& options, char** argv) {
   std::error_code shows_in_the_call;
   const auto program = std::filesystem::read_symlink("/proc/self/exe", shows_in_the_call);
   exit_at_poisoned_pages();
+  service::block_stop_signals({kRestartSignal});
   const Result<Daemon::Ending> ending = serve(options);
   if (!ending) {
     return service::complain(ending.error());

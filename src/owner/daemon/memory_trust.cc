@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -17,10 +16,14 @@ namespace poolkv::owner {
 namespace {
 
 std::atomic<pool::Annex*> annex_for_signals = nullptr;
+std::atomic<std::atomic<bool>*> failure_for_signals = nullptr;
 
 void on_bus_error(int /*signal*/) {
   if (pool::Annex* annex = annex_for_signals) {
     annex->trusts_memory = false;
+  }
+  if (std::atomic<bool>* has_failed = failure_for_signals) {
+    *has_failed = true;
   }
   constexpr std::string_view kComplaint =
       "stopping at a SIGBUS: this host's memory has most likely failed, as the kernel's log will "
@@ -36,19 +39,15 @@ bool keeps_poisoned_pages() {
   return uname(&system) == 0 && strverscmp(system.release, "5.17") >= 0;
 }
 
-bool has_lost_pages(const pool::SharedMemory& segment) {
-  struct stat file {};
-  return fstat(segment.file.get(), &file) != 0 || file.st_blocks * S_BLKSIZE < file.st_size;
-}
-
 }  // namespace
 
 MemoryTrust::MemoryTrust(const pool::Pool& pool, std::string_view setting,
-                         std::filesystem::path edac_folder)
+                         std::filesystem::path edac_folder, std::atomic<bool>& has_failed)
     : pool_(pool),
       edac_folder_(std::move(edac_folder)),
       uncorrected_errors_(pool::uncorrected_errors(edac_folder_)) {
   annex_for_signals = &pool_.annex();
+  failure_for_signals = &has_failed;
   std::optional<std::string> doubt;
   if (setting != "yes") {
     doubt = setting == "auto" ? reason_for_doubt() : "--trust-memory is no";
@@ -64,6 +63,7 @@ MemoryTrust::MemoryTrust(const pool::Pool& pool, std::string_view setting,
 MemoryTrust::~MemoryTrust() {
   pool_.annex().trusts_memory = false;  // Nobody watches any more.
   annex_for_signals = nullptr;
+  failure_for_signals = nullptr;
 }
 
 std::optional<std::string> MemoryTrust::reason_for_doubt() const {
@@ -83,7 +83,7 @@ void MemoryTrust::look_for_failures() {
   const uint64_t errors = pool::uncorrected_errors(edac_folder_);
   if (errors > std::exchange(uncorrected_errors_, errors)) {
     withdraw("the kernel reports an uncorrected error");
-  } else if (std::ranges::any_of(pool_.segments(), has_lost_pages)) {
+  } else if (std::ranges::any_of(pool_.segments(), pool::has_lost_pages)) {
     withdraw("pages of the pool have been dropped");
   }
 }

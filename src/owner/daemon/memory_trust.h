@@ -10,8 +10,9 @@ namespace poolkv::owner {
 // bytes can change ends that for the rest of this run. See journal/trusting-memory.md.
 class MemoryTrust {
  public:
-  // `setting` is that of --trust-memory.
-  MemoryTrust(const pool::Pool& pool, std::string_view setting, std::filesystem::path edac_folder);
+  // `setting` is that of --trust-memory. A poisoned page sets `has_failed`, for the next owner.
+  MemoryTrust(const pool::Pool& pool, std::string_view setting, std::filesystem::path edac_folder,
+              std::atomic<bool>& has_failed);
   MemoryTrust(const MemoryTrust&) = delete;
   ~MemoryTrust();
 

@@ -5,6 +5,8 @@
 
 #include <climits>
 
+#include "keeper/messages.h"
+
 namespace poolkv::owner {
 namespace {
 
@@ -23,6 +25,11 @@ void add_flags(service::Flags& flags, Options& options) {
   service::add_daemon_flags(flags, options.daemon);
   flags.add("--socket", options.socket, "the path of the workers' Unix socket").required();
   flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
+  flags.add("--keeper", options.keeper,
+            "poolkv-keeper's socket, if not --socket with .keeper added");
+  flags.add("--fresh", options.fresh, "drop the pool that the keeper holds, with all its values");
+  flags.add("--restart-at-sigterm", options.restart_at_sigterm,
+            "take SIGTERM for SIGUSR2 if the keeper still runs this much later; 0 for never");
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
   flags.add("--machine", options.machine, "owners that share this never count as two copies");
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
@@ -65,6 +72,10 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
                                  .address = resolved->text(),
                                  .pool_bytes = options.pool_bytes,
                                  .zone = options.daemon.zone};
+}
+
+std::string keeper_socket(const Options& options) {
+  return options.keeper.empty() ? keeper::socket_beside(options.socket) : options.keeper;
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {

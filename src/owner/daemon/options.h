@@ -15,6 +15,12 @@ struct Options {
   std::string socket;
   std::string socket_group;
   uint64_t pool_bytes = 0;
+  std::string keeper;
+  bool fresh = false;
+  // Lets a pod be replaced without moving its pool, where SIGTERM is the only signal. Off, since a
+  // machine that shuts down sends SIGTERM too, and must drain. Turn it on only where the keeper is
+  // sure to be stopped within this time then, as the chart's is. See journal/keeping-the-pool.md.
+  Duration restart_at_sigterm{};
   // Keeps the kernel from gathering the pool into huge pages; no gain from that was measured. Off,
   // since small pages cost a pool of 64 GB with 24 workers 2.9 GiB more instead of 65 MiB, and the
   // first read of a MiB 48 µs instead of 8. Turn it on if huge pages trouble a host's kernel. See
@@ -36,6 +42,7 @@ void add_flags(service::Flags& flags, Options& options);
 
 // What follows from the options, or why they make no sense.
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening);
+std::string keeper_socket(const Options& options);
 Result<GatewayOptions> gateway_options(const Options& options);
 
 }  // namespace poolkv::owner

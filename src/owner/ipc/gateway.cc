@@ -63,7 +63,6 @@ class SocketGateway final : public Gateway {
 
   std::optional<WorkerMemory> memory_;
   std::optional<net::Timer> surveys_;
-  WorkerId last_id_{};
   Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
   size_t bytes_in_turn_ = 0;
   std::deque<WorkerId> line_;  // Their sockets are not watched while they wait for a turn.
@@ -153,9 +152,8 @@ Result<> SocketGateway::attach(Fd& socket) {
                      " clients already, counting closed ones whose views or slots are still held; "
                      "release those, or let threads share one client"};
   }
-  last_id_ = successor(last_id_);
-  const auto welcomed =
-      welcome(last_id_, *std::move(peer), socket, *pool_, settings_, options_.spin);
+  const auto welcomed = welcome(successor(pool_->last_worker()), *std::move(peer), socket, *pool_,
+                                settings_, options_.spin, *events_);
   if (!welcomed) {
     return welcomed.error();
   }
@@ -281,6 +279,7 @@ void SocketGateway::remove(Worker& worker) {
   loop_->unwatch(worker.peer.pidfd.get());
   pool_->remove_worker(id);
   report_gone(worker);
+  events_->on_worker_removed(id);
   memory_->remove_worker(worker.mailboxes_charged);
   worker.is_removed = true;
   std::unique_lock lock(mutex_);

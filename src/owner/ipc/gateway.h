@@ -10,6 +10,7 @@
 #include <string>
 
 #include "net/io/event_loop.h"
+#include "owner/ipc/peer.h"
 #include "pool/pool.h"
 #include "protocol/fleet.h"
 #include "protocol/worker.h"
@@ -37,6 +38,11 @@ class GatewayEvents {
   virtual void on_request(WorkerId worker, const protocol::WorkerRequest& request) = 0;
   // Once. It will ask nothing more, and can touch the pool only where its lease table says.
   virtual void on_worker_gone(WorkerId worker) = 0;
+
+  // Before it gets any file, and once it holds nothing any more.
+  virtual void on_worker_added(WorkerId /*worker*/, const LocalPeer& /*peer*/,
+                               const Fd& /*leases*/) {}
+  virtual void on_worker_removed(WorkerId /*worker*/) {}
 };
 
 class Gateway {

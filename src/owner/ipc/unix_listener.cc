@@ -36,7 +36,7 @@ Result<> remove_stale_socket(const std::string& path, const pool::SocketAddress&
   }
   if (address.connect(pool::make_socket()) || errno != ECONNREFUSED) {
     return Error{ErrorCode::kSystem, "the socket " + path +
-                                         " is in use; stop the owner that listens there, or give "
+                                         " is in use; stop the program that listens there, or give "
                                          "another --socket"};
   }
   unlink(path.c_str());
@@ -58,7 +58,8 @@ Result<> check_folder_of(const std::string& path) {
 }  // namespace
 
 Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path,
-                                                         std::optional<gid_t> group) {
+                                                         std::optional<gid_t> group,
+                                                         PeersFiles files) {
   const Result<pool::SocketAddress> address = pool::SocketAddress::of(path);
   if (!address) {
     return address.error();
@@ -70,7 +71,7 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
     return removed.error();
   }
   Fd socket = pool::make_socket();
-  const bool refuses_files = refuse_files(socket);
+  const bool refuses_files = files == PeersFiles::kRefused && refuse_files(socket);
   if (!address->bind(socket)) {
     return errno_error("cannot create the socket " + path + " (--socket needs a writable folder)");
   }

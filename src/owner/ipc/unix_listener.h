@@ -13,6 +13,8 @@
 
 namespace poolkv::owner {
 
+enum class PeersFiles { kRefused, kTaken };
+
 // The listening socket, and its file for as long as this lives.
 //
 // Dropping a file that a worker has sent can block for as long as the worker likes, as with a
@@ -22,7 +24,8 @@ class UnixListener {
  public:
   // Replaces a socket that nobody listens on, and nothing else.
   static Result<std::unique_ptr<UnixListener>> open(const std::string& path,
-                                                    std::optional<gid_t> group);
+                                                    std::optional<gid_t> group,
+                                                    PeersFiles files = PeersFiles::kRefused);
 
   ~UnixListener() { stop(); }
   void stop();

@@ -39,7 +39,7 @@ void destroy(Worker* worker) {
 
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
                                         pool::Pool& pool, const protocol::Settings& settings,
-                                        Duration spin) {
+                                        Duration spin, GatewayEvents& events) {
   using namespace pool;
   const uint32_t slots = slot_limit(pool.size());
   auto leases = share_memory("poolkv-leases", LeaseTable::bytes_for(slots), Writers::kAnyone);
@@ -53,6 +53,7 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
                  Mailboxes(std::move(mailboxes->mapping))},
       destroy);
   pool.add_worker(id, worker->leases);
+  events.on_worker_added(id, worker->peer, leases->file);
 
   std::vector<const Fd*> files = {&pool.index_file(), &leases->file, &mailboxes->file};
   for (const SharedMemory& segment : pool.segments()) {
@@ -67,6 +68,7 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   if (!send_message(socket, encode(greeting)) || !send_files(socket, files)) {
     const Error error = errno_error("cannot hand the pool over");
     pool.remove_worker(id);
+    events.on_worker_removed(id);
     return error;
   }
   return worker;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "owner/ipc/gateway.h"
 #include "owner/ipc/lease_watch.h"
 #include "owner/ipc/peer.h"
 #include "owner/ipc/worker_memory.h"
@@ -33,7 +34,7 @@ struct Worker {
 // that gets only some of the files uses none of them.
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
                                         pool::Pool& pool, const protocol::Settings& settings,
-                                        Duration spin);
+                                        Duration spin, GatewayEvents& events);
 
 // The mailbox that the answer goes to, if the request has one.
 std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request);

@@ -372,7 +372,7 @@ void Copies::write_row(const Copy& copy) {
           .filler = copy.filler,
           .size = copy.extent->size,
           .is_being_sent = copy.sends > 0};
-  const bool has_ended = copy.ended;
+  const bool has_ended = copy.ended && enforced(Safeguard::kClearEndedRows);
   if ((copy.whole || copy.kept) && copy.role != Role::kCached && !has_ended) {
     row.key = copy.value.key;
     row.value = copy.value.id;

@@ -1,5 +1,7 @@
 #include "owner/core/copies/inheritance.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 Inheritance::Inheritance(Context& context, Copies& copies) : context_(context) {
@@ -15,16 +17,19 @@ Inheritance::Inheritance(Context& context, Copies& copies) : context_(context) {
     }
   }
   context.table.forget_found();
-  shown_ = std::move(restored);
+  if (enforced(Safeguard::kOutlastOldIndex)) {
+    shown_ = std::move(restored);
+  }
   hits_end_ = context.alarms.set(context.former_hits_end, [this] { shown_ = {}; });
   transfers_end_ = context.alarms.set(context.former_transfers_end, [this] { sent_.clear(); });
 }
 
 void Inheritance::guard(const Hold& copy, const Row& row) {
-  if (row.is_being_sent) {
+  if (row.is_being_sent && enforced(Safeguard::kOutlastOldTransfers)) {
     sent_.emplace_back(copy, context_.table);
   }
-  if (std::ranges::count(context_.former_workers, row.filler) > 0) {
+  if (std::ranges::count(context_.former_workers, row.filler) > 0 &&
+      enforced(Safeguard::kKeepOldReservations)) {
     reserved_[row.filler].push_back(copy);
   }
 }

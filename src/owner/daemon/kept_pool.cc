@@ -1,0 +1,255 @@
+#include "owner/daemon/kept_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "pool/handover.h"
+#include "protocol/timing.h"
+#include "service/units.h"
+#include "transfer/tcp/tcp_transport.h"
+#include "transfer/tcp/wire.h"
+
+namespace poolkv::owner {
+namespace {
+
+using keeper::Parcel;
+using keeper::ParcelId;
+
+// With the table's file.
+struct PoolNote {
+  uint32_t layout_version = 1;  // Of these notes and their parcels. Comes first in every version.
+  uint32_t workers_layout_version = pool::kLayoutVersion;
+  std::string owner;
+  uint64_t huge_page_bytes = 0;
+};
+
+// With its pidfd and its lease table.
+struct WorkerNote {
+  uint32_t slots = 0;
+};
+
+constexpr ParcelId kPoolParcel{1};
+constexpr uint64_t kFirstSegmentParcel = uint64_t{1} << 32;
+constexpr uint64_t kFirstWorkerParcel = uint64_t{2} << 32;
+
+ParcelId parcel_of(WorkerId worker) {
+  return ParcelId{kFirstWorkerParcel + raw(worker)};
+}
+
+Parcel parcel_with(Bytes note, std::initializer_list<const Fd*> files) {
+  Parcel parcel{std::move(note)};
+  for (const Fd* file : files) {
+    parcel.files.push_back(file->duplicate());
+  }
+  return parcel;
+}
+
+Error untrusted(std::string reason) {
+  return {ErrorCode::kSystem, std::move(reason)};
+}
+
+pool::HugePages huge_pages_in(const Options& options) {
+  return options.no_huge_pages ? pool::HugePages::kNever : pool::HugePages::kIfOffered;
+}
+
+Duration longest_transfer_lease(const CopyTable& table) {
+  uint32_t largest = 0;
+  for (const auto& [slot, row, age] : table.found()) {
+    largest = std::max(largest, row.is_being_sent ? row.size : 0);
+  }
+  return with_drift(transfer::transfer_lease(transfer::TcpOptions().lease, largest));
+}
+
+// A larger pool can have fewer slots, since its smallest block is larger.
+bool has_every_slot(uint64_t pool_bytes, const CopyTable& table) {
+  return std::ranges::all_of(table.found(), [&](const CopyTable::Entry& entry) {
+    return raw(entry.slot) < pool::slot_limit(pool_bytes);
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
+  if (Result<> checked = pool::check_pool_size(options.pool_bytes); !checked) {
+    return checked.error();
+  }
+  Result<keeper::Deposit> deposit = keeper::Deposit::open(keeper_socket(options));
+  if (!deposit) {
+    return deposit.error();
+  }
+  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options.daemon.name));
+  const bool is_offered = !kept->deposit_.parcels().empty();
+  const Result<> trusted =
+      options.fresh ? untrusted("--fresh is given") : kept->examine(options.pool_bytes);
+  if (is_offered && !trusted) {
+    spdlog::warn("dropping the kept pool, since {}", trusted.error().message);
+  }
+  if (Result<> made = trusted ? kept->take_over(options) : kept->create(options); !made) {
+    return made.error();
+  }
+  kept->had_keeper_ = kept->deposit_.has_keeper();
+  if (!kept->deposit_.has_keeper()) {
+    spdlog::info("no keeper listens at {}, so a restart would empty this pool",
+                 kept->deposit_.path());
+  }
+  return kept;
+}
+
+Result<> KeptPool::examine(uint64_t pool_bytes) {
+  const keeper::Parcels& parcels = deposit_.parcels();
+  const auto first = parcels.find(kPoolParcel);
+  const auto note = first != parcels.end() && first->second.files.size() == 1
+                        ? decode<PoolNote>(first->second.note)
+                        : std::nullopt;
+  if (!note || note->layout_version != PoolNote().layout_version ||
+      note->workers_layout_version != pool::kLayoutVersion) {
+    return untrusted("it is incomplete, or has another layout");
+  }
+  if (note->owner != name_) {
+    return untrusted("it is that of the owner " + note->owner);
+  }
+  Result<TableFile> file = TableFile::open(first->second.files[0].duplicate(), pool_bytes);
+  if (!file) {
+    return file.error();
+  }
+  file_ = *std::move(file);
+  if (!deposit_.resume(last_words().receipt)) {
+    return untrusted("this keeper has missed what its last owner did with it");
+  }
+  if (last_words().memory_failed) {
+    return untrusted("its memory has failed");
+  }
+  Result<CopyTable> table = CopyTable::open(file_->table());
+  if (!table) {
+    return table.error();
+  }
+  table_ = *std::move(table);
+  if (pool_bytes < table_.pool_bytes()) {
+    return untrusted("it is larger than --pool, with " + service::format_size(table_.pool_bytes()));
+  }
+  segments_.huge_page_bytes = note->huge_page_bytes;
+  for (size_t index = 0; index < pool::segment_count(table_.pool_bytes()); ++index) {
+    const auto segment = parcels.find(ParcelId{kFirstSegmentParcel + index});
+    if (segment == parcels.end() || segment->second.files.size() != 1) {
+      return untrusted("it is incomplete");
+    }
+    segments_.files.push_back(segment->second.files[0].duplicate());
+  }
+  return {};
+}
+
+Result<> KeptPool::take_over(const Options& options) {
+  const Time now = Clock::now();
+  former_hits_end_ = last_words().index_is_void ? Time{} : now + protocol::kServingLease;
+  former_transfers_end_ = now + longest_transfer_lease(table_);
+  uint64_t bytes = options.pool_bytes;
+  if (!has_every_slot(bytes, table_)) {
+    bytes = table_.pool_bytes();
+    spdlog::warn(
+        "the kept pool stays at {}, since one of {} has too few slots for its small values; give a "
+        "larger --pool, or --fresh",
+        service::format_size(bytes), service::format_size(options.pool_bytes));
+  }
+  auto pool = pool::Pool::create(bytes, huge_pages_in(options), std::move(segments_));
+  if (!pool) {
+    return pool.error();
+  }
+  pool_ = *std::move(pool);
+  if (Result<> taken = take_over_workers(); !taken) {
+    return taken;
+  }
+  if (bytes > table_.pool_bytes()) {
+    deposit_pool();
+    table_.grow_pool(bytes);
+  }
+  last_words().index_is_void = false;
+  spdlog::info("took over the kept pool, with {} blocks and {} former workers",
+               table_.found().size(), former_workers_->ids().size());
+  return {};
+}
+
+Result<> KeptPool::take_over_workers() {
+  former_workers_.emplace(*pool_);
+  const keeper::Parcels& parcels = deposit_.parcels();
+  for (auto next = parcels.lower_bound(parcel_of({})); next != parcels.end(); ++next) {
+    const auto& [id, parcel] = *next;
+    const std::optional<WorkerNote> note = decode<WorkerNote>(parcel.note);
+    if (!note || parcel.files.size() != 2) {
+      return Error{ErrorCode::kSystem, "cannot tell who uses the kept pool; give --fresh"};
+    }
+    const WorkerId worker{raw(id) - kFirstWorkerParcel};
+    LocalPeer peer{.pidfd = parcel.files[0].duplicate()};
+    if (auto added = former_workers_->add(worker, std::move(peer), parcel.files[1], note->slots);
+        !added) {
+      return added;
+    }
+  }
+  return {};
+}
+
+Result<> KeptPool::create(const Options& options) {
+  deposit_.clear();  // First, since there may not be memory for both.
+  segments_ = {};
+  file_.reset();
+  Result<TableFile> file = TableFile::create(options.pool_bytes);
+  auto pool = file ? pool::Pool::create(options.pool_bytes, huge_pages_in(options)) : file.error();
+  if (!pool) {
+    return pool.error();
+  }
+  file_ = *std::move(file);
+  pool_ = *std::move(pool);
+  former_workers_.emplace(*pool_);
+  table_ = CopyTable::create(file_->table(), options.pool_bytes, entropy() | 1);
+  deposit_pool();
+  deposit_.start(last_words().receipt);
+  return {};
+}
+
+void KeptPool::deposit_pool() {
+  for (uint64_t id = kFirstSegmentParcel; const pool::SharedMemory& segment : pool_->segments()) {
+    deposit_.put(ParcelId{id++}, parcel_with({}, {&segment.file}));
+  }
+  const PoolNote note{.owner = name_, .huge_page_bytes = pool_->huge_page_bytes()};
+  deposit_.put(kPoolParcel, parcel_with(encode(note), {&file_->file()}));
+}
+
+Environment KeptPool::environment(Host& host, transfer::Transport& transport) {
+  return {.host = host,
+          .shared_index = *pool_,
+          .transport = transport,
+          .table = std::move(table_),
+          .former_workers = former_workers_->ids(),
+          .former_hits_end = former_hits_end_,
+          .former_transfers_end = former_transfers_end_};
+}
+
+void KeptPool::add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases) {
+  const WorkerNote note{pool::slot_limit(pool_->size())};
+  deposit_.put(parcel_of(id), parcel_with(encode(note), {&peer.pidfd, &leases}));
+}
+
+void KeptPool::remove_worker(WorkerId id) {
+  deposit_.drop(parcel_of(id));
+}
+
+std::vector<WorkerId> KeptPool::tend() {
+  deposit_.tend();
+  if (std::exchange(had_keeper_, deposit_.has_keeper()) != deposit_.has_keeper()) {
+    had_keeper_ ? spdlog::info("handed the pool to the keeper at {}", deposit_.path())
+                : spdlog::warn("the keeper has gone, so a restart would empty this pool");
+  }
+  FormerWorkers::Changes changes = former_workers_->survey();
+  for (const WorkerId id : changes.removed) {
+    remove_worker(id);
+  }
+  return std::move(changes.gone);
+}
+
+void KeptPool::void_index() {
+  for (size_t shard = 1; shard <= protocol::kMaxShards; ++shard) {
+    pool_->set_serving_lease(static_cast<GroupId>(shard), Epoch{}, Time{});
+  }
+  last_words().index_is_void = Clock::now() >= former_hits_end_;
+}
+
+}  // namespace poolkv::owner

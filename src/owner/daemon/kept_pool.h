@@ -1,0 +1,61 @@
+#pragma once
+
+#include "keeper/deposit.h"
+#include "owner/core/environment.h"
+#include "owner/daemon/options.h"
+#include "owner/daemon/table_file.h"
+#include "owner/ipc/former_workers.h"
+
+namespace poolkv::owner {
+
+// The pool, and all that a successor needs to go on with it. A keeper has a copy of each file, if
+// there is a keeper. For the loop's thread, but for `pool`.
+class KeptPool {
+ public:
+  // The one that the keeper holds, if it can be trusted, and otherwise a new one. An error leaves
+  // a good one where it is.
+  static Result<std::unique_ptr<KeptPool>> open(const Options& options);
+
+  pool::Pool& pool() const { return *pool_; }
+  TableFile::LastWords& last_words() const { return file_->last_words(); }
+  // Once.
+  Environment environment(Host& host, transfer::Transport& transport);
+
+  // Before the worker gets any file.
+  void add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases);
+  void remove_worker(WorkerId id);
+
+  // Keeps in touch with the keeper. Gives the former workers that are gone since the last call.
+  std::vector<WorkerId> tend();
+  bool is_kept() const { return last_words().receipt != 0; }
+
+  // For an owner that will not run its core again. Its successor then need not wait for the index's
+  // serving leases.
+  void void_index();
+  // No successor will get it, and its memory goes with this process and its workers.
+  void give_up() { deposit_.clear(); }
+
+ private:
+  KeptPool(keeper::Deposit deposit, std::string name)
+      : deposit_(std::move(deposit)), name_(std::move(name)) {}
+
+  // An error says why the keeper's cannot be trusted.
+  Result<> examine(uint64_t pool_bytes);
+  Result<> take_over(const Options& options);
+  Result<> take_over_workers();
+  Result<> create(const Options& options);
+  void deposit_pool();
+
+  keeper::Deposit deposit_;
+  const std::string name_;
+  std::optional<TableFile> file_;
+  CopyTable table_;  // Until the core has it.
+  pool::KeptSegments segments_;
+  std::unique_ptr<pool::Pool> pool_;
+  std::optional<FormerWorkers> former_workers_;
+  Time former_hits_end_;
+  Time former_transfers_end_;
+  bool had_keeper_ = false;
+};
+
+}  // namespace poolkv::owner

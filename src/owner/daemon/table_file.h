@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+
+#include "owner/core/copies/copy_table.h"
+#include "pool/memory.h"
+
+namespace poolkv::owner {
+
+// The memory of the table of copies, and of what else an owner must leave word of at any moment.
+class TableFile {
+ public:
+  // Its layout never changes. Zero is safe in each field.
+  struct LastWords {
+    std::atomic<uint64_t> receipt;    // See keeper::Deposit.
+    std::atomic<bool> memory_failed;  // The kernel has poisoned a page.
+    std::atomic<bool> index_is_void;  // No former index gives hits any more.
+  };
+
+  static Result<TableFile> create(uint64_t pool_bytes);
+  // Makes it large enough for such a pool.
+  static Result<TableFile> open(Fd file, uint64_t pool_bytes);
+
+  const Fd& file() const { return memory_.file; }
+  LastWords& last_words() const { return *memory_.mapping.at<LastWords>(0); }
+  MutableByteSpan table() const { return memory_.mapping.bytes().subspan(kLastWordsBytes); }
+
+ private:
+  static constexpr uint64_t kLastWordsBytes = 4 * kKiB;
+
+  explicit TableFile(pool::SharedMemory memory) : memory_(std::move(memory)) {}
+
+  pool::SharedMemory memory_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,46 @@
+#include "owner/ipc/former_workers.h"
+
+#include <ranges>
+
+namespace poolkv::owner {
+
+Result<> FormerWorkers::add(WorkerId id, LocalPeer peer, const Fd& leases, uint32_t slots) {
+  using pool::LeaseTable;
+  auto memory = pool::Mapping::of(leases, LeaseTable::bytes_for(slots), pool::Access::kReadWrite);
+  if (!memory) {
+    return memory.error();
+  }
+  auto table = std::make_shared<LeaseTable>(*std::move(memory), slots);
+  table->turn_away();  // If it has not arrived yet.
+  std::vector<SlotId> counted_before;
+  table->collect_hits(counted_before);
+  pool_->add_worker(id, table);
+  workers_[id] = {std::move(peer), std::move(table)};
+  return {};
+}
+
+std::vector<WorkerId> FormerWorkers::ids() const {
+  const auto ids = std::views::keys(workers_);
+  return {ids.begin(), ids.end()};
+}
+
+FormerWorkers::Changes FormerWorkers::survey() {
+  Changes changes;
+  for (auto& [id, worker] : workers_) {
+    const bool has_left = worker.leases->has_departed() || has_died(worker.peer);
+    if ((has_left || worker.leases->has_closed()) && !std::exchange(worker.is_gone, true)) {
+      changes.gone.push_back(id);
+    }
+    if (has_left) {
+      pool_->remove_worker(id);
+      worker.leases->free_memory();
+      changes.removed.push_back(id);
+    }
+  }
+  for (const WorkerId id : changes.removed) {
+    workers_.erase(id);
+  }
+  return changes;
+}
+
+}  // namespace poolkv::owner
