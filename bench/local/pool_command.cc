@@ -17,12 +17,16 @@ namespace {
 
 constexpr Duration kPoolTimeout = 300s;
 constexpr Duration kIdleTime = 5s;
-constexpr double kShareFilled = 0.9;
 
-enum class Step : uint32_t { kNone, kAttach, kFill, kTouchAll, kPutAgain };
+enum class Step : uint32_t { kNone, kAttach, kFill, kTouchAll, kPutAgain, kGetAndPut };
+
+struct Order {
+  Step step;
+  uint32_t number;
+};
 
 struct Progress {
-  std::atomic<Step> done;
+  std::atomic<uint32_t> steps_done;
   Duration took;
 };
 
@@ -40,8 +44,8 @@ double mebibytes_of(pid_t process, const std::string& field) {
 // Worker processes that take each step together.
 class Crew {
  public:
-  Crew(std::string socket, uint32_t workers, uint64_t blocks)
-      : socket_(std::move(socket)), blocks_(blocks), progress_(workers) {
+  Crew(std::string socket, uint32_t workers, uint64_t blocks, uint64_t block_bytes)
+      : socket_(std::move(socket)), blocks_(blocks), progress_(workers), buffer_(block_bytes) {
     for (uint32_t worker = 0; worker < workers; ++worker) {
       children_.push_back(Child::fork([&] { return work(worker); }));
     }
@@ -49,10 +53,10 @@ class Crew {
 
   // Gives the slowest worker's time.
   Result<Duration> take(Step step) {
-    order_[0] = step;
+    order_[0] = {step, ++steps_};
     Duration longest{};
     for (size_t worker = 0; worker < children_.size(); ++worker) {
-      while (progress_[worker].done != step) {
+      while (progress_[worker].steps_done != steps_) {
         if (!children_[worker].is_running()) {
           return Error{ErrorCode::kSystem, "a worker failed"};
         }
@@ -67,9 +71,9 @@ class Crew {
 
  private:
   Result<> work(uint32_t worker) {
-    for (Progress& progress = progress_[worker];; std::this_thread::sleep_for(10ms)) {
-      const Step step = order_[0];
-      if (step == progress.done) {
+    for (Progress& progress = progress_[worker];; std::this_thread::sleep_for(1ms)) {
+      const auto [step, number] = order_[0].load();
+      if (number == progress.steps_done) {
         continue;
       }
       const Time start = Clock::now();
@@ -77,7 +81,7 @@ class Crew {
         return taken;
       }
       progress.took = Clock::now() - start;
-      progress.done = step;
+      progress.steps_done = number;
     }
   }
 
@@ -91,6 +95,9 @@ class Crew {
       client_ = *std::move(client);
     } else if (step == Step::kPutAgain) {
       result = put(blocks_ + worker);
+    } else if (step == Step::kGetAndPut) {
+      result = touch(blocks_ - 1 - entropy() % (blocks_ / 2), /*verify=*/true, /*is_there=*/true);
+      result = result ? put(blocks_ + worker) : result;
     } else if (step == Step::kFill) {
       for (uint64_t block = worker; result && block < blocks_; block += progress_.size()) {
         result = put(block);
@@ -108,8 +115,11 @@ class Crew {
     return client_->put(std::to_string(block), buffer_, {}, kPoolTimeout);
   }
 
-  Result<> touch(uint64_t block, bool verify) {
+  Result<> touch(uint64_t block, bool verify, bool is_there = false) {
     const auto view = client_->get(std::to_string(block), kPoolTimeout);
+    if (view && !*view && is_there) {
+      return Error{ErrorCode::kSystem, "a restart has lost a value"};
+    }
     if (!view || !*view) {
       return view ? Result<>() : view.error();  // It may have been evicted.
     }
@@ -123,12 +133,13 @@ class Crew {
   const std::string socket_;
   const uint64_t blocks_;
   const uint64_t first_stamp_ = entropy();
-  const SharedArray<std::atomic<Step>> order_{1};
+  const SharedArray<std::atomic<Order>> order_{1};
   const SharedArray<Progress> progress_;
   std::vector<Child> children_;
+  uint32_t steps_ = 0;
 
   std::optional<Client> client_;  // These two are each worker's own.
-  Bytes buffer_ = Bytes(kMiB);
+  Bytes buffer_;
 };
 
 class PoolCommand final : public Command {
@@ -136,6 +147,8 @@ class PoolCommand final : public Command {
   void declare(Flags& flags) override {
     flags.add("--workers", &workers_, "Processes that attach");
     flags.add_size("--pool", &pool_bytes_, "Of the one owner");
+    flags.add_size("--block-size", &block_bytes_, "Of each value");
+    flags.add("--fill", &fill_, "The share of the pool that they take");
     flags.add("--no-huge-pages", &no_huge_pages_, "As on a host that offers none");
   }
 
@@ -151,16 +164,17 @@ class PoolCommand final : public Command {
     }
     report_.set("pool_bytes", pool_bytes_);
     report_.set("seconds.start_cluster_to_first_put", in_seconds(Clock::now() - start));
-    if (const Result<> measured = measure((*cluster)->nodes().owners[0]); !measured) {
+    if (const Result<> measured = measure((*cluster)->nodes()); !measured) {
       return measured.error();
     }
     return std::move(report_);
   }
 
  private:
-  Result<> measure(local::Node owner) {
+  Result<> measure(local::Cluster cluster) {
+    const local::Node& owner = cluster.owners[0];
     Crew crew(owner.socket, workers_,
-              static_cast<uint64_t>(kShareFilled * ratio(pool_bytes_, kMiB)));
+              static_cast<uint64_t>(fill_ * ratio(pool_bytes_, block_bytes_)), block_bytes_);
     for (const auto& [step, name] :
          {std::pair(Step::kAttach, "attach_all_at_once"), std::pair(Step::kFill, "fill"),
           std::pair(Step::kTouchAll, "touch_every_page")}) {
@@ -181,7 +195,7 @@ class PoolCommand final : public Command {
       return touch.error();
     }
     report_.set("first_touch_us_per_mib", *touch);
-    return measure_restart(owner, crew);
+    return measure_restarts(cluster, crew);
   }
 
   void report_memory(pid_t owner, pid_t worker) {
@@ -192,20 +206,42 @@ class PoolCommand final : public Command {
     report_.set("mib_beyond_pool.each_workers_page_tables", mebibytes_of(worker, "VmPTE"));
   }
 
-  Result<> measure_restart(local::Node& owner, Crew& crew) {
-    const Time start = Clock::now();
-    Result<> restarted = local::kill_nodes({owner});
-    restarted = restarted ? local::start_node(owner, local::Lifetime::kWithCaller) : restarted;
-    const Result<Duration> put = restarted ? crew.take(Step::kPutAgain) : restarted.error();
-    if (!put) {
-      return put.error();
+  Result<> measure_restarts(local::Cluster& cluster, Crew& crew) {
+    Result<> done = measure_restart("announced", SIGUSR2, Step::kGetAndPut, cluster, crew);
+    if (done) {
+      done = measure_restart("killed", SIGKILL, Step::kGetAndPut, cluster, crew);
     }
-    report_.set("seconds.kill_to_every_worker_putting", in_seconds(Clock::now() - start));
-    return {};
+    if (done) {
+      done = local::kill_nodes(cluster.keepers);
+    }
+    return done ? measure_restart("new_pool", SIGKILL, Step::kPutAgain, cluster, crew) : done;
+  }
+
+  Result<> measure_restart(const std::string& name, int signal, Step step, local::Cluster& cluster,
+                           Crew& crew) {
+    const auto note = [&, from = Clock::now()](const char* what, Time start = {}) {
+      report_.set("restart_seconds." + name + what,
+                  in_seconds(Clock::now() - std::max(from, start)));
+    };
+    local::Node& owner = cluster.owners[0];
+    Result<> restarted = local::kill_nodes({owner}, signal);
+    note(".stopping");
+    const Time start = Clock::now();
+    restarted = restarted ? local::start_node(owner, local::Lifetime::kWithCaller) : restarted;
+    const Result<Duration> served = restarted ? crew.take(step) : restarted.error();
+    if (!served) {
+      return served.error();
+    }
+    note(".start_to_serving_every_worker", start);
+    Result<> healthy = local::await_health(cluster, start + kPoolTimeout);
+    note(".start_to_healthy", start);
+    return healthy;
   }
 
   uint32_t workers_ = 24;
   uint64_t pool_bytes_ = 4 * kGiB;
+  uint64_t block_bytes_ = kMiB;
+  double fill_ = 0.9;
   // Gains nothing: the first read of a MiB took 48 µs instead of 8. Off, as it is for owners. Turn
   // it on to see a host that has no huge pages. See journal/pool-memory.md.
   bool no_huge_pages_ = false;

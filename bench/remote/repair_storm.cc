@@ -28,7 +28,8 @@ Result<> RepairStorm::begin() {
     return !placement || !*placement || std::ranges::count((*placement)->owners, victim()) == 0;
   });
   Result<> restarted = local::kill_nodes({victim_});
-  restarted = restarted ? local::start_node(victim_, local::Lifetime::kWithCaller) : restarted;
+  restarted =
+      restarted ? local::start_node_afresh(victim_, local::Lifetime::kWithCaller) : restarted;
   if (!restarted) {
     return restarted;
   }

@@ -95,7 +95,8 @@ std::vector<pid_t> Crew::pids() const {
 size_t Crew::inflict(const Fault& fault) {
   const size_t worker = victims_.choose(fault.what, fault.host * layout_.workers + fault.worker);
   std::optional<Child>& child = workers_[worker];
-  if (fault.what == Mishap::kRestart || fault.what == Mishap::kRestartEmpty) {
+  if (fault.what == Mishap::kRestart || fault.what == Mishap::kRestartEmpty ||
+      fault.what == Mishap::kRoll) {
     start(worker);
   } else if (fault.what == Mishap::kKill) {
     child.reset();

@@ -267,6 +267,32 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   }
 }
 
+// From the first roll to the end. A host counts as another until its turn, and from the next one's.
+void add_rolling(const Trace& trace, const Sample& restores, const Recording& recording,
+                 uint64_t capacity, Report& report) {
+  std::map<Duration, std::optional<uint32_t>> turns;
+  for (const InflictedFault& each : recording.faults) {
+    if (each.fault.what == Mishap::kRoll) {
+      turns[each.fault.due] = each.host;
+    }
+  }
+  if (turns.empty()) {
+    return;
+  }
+  const Duration begin = turns.begin()->first;
+  const Sample during = restores.due(begin);
+  const Sample others = during.where([&](const Request& request, auto& /*outcome*/) {
+    return request.host != std::prev(turns.upper_bound(request.due))->second;
+  });
+  report.set("rolling.restore_us", during.waits(&Outcome::read));
+  report.set("rolling.other_hosts_restore_us", others.waits(&Outcome::read));
+  report.set("rolling.byte_hit_ratio", byte_hit_ratio(during));
+  report.set("rolling.ideal_lru_byte_hit_ratio",
+             ideal_lru_byte_hit_ratio(trace, capacity, {begin}));
+  report.set("rolling.calm_ideal_lru_byte_hit_ratio",
+             ideal_lru_byte_hit_ratio(trace, capacity, {trace.warm_up(), begin}));
+}
+
 void add_burst_periods(const Trace& trace, const Sample& timed, uint64_t capacity, Report& report) {
   if (!trace.burst) {
     return;
@@ -356,6 +382,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   add_phases(restores_of(timed), report);
   add_prefix_classes(restores_of(timed), report);
   add_faults(restores_of(timed), recording, report);
+  add_rolling(trace, restores_of(timed), recording, capacity, report);
   add_burst_periods(trace, timed, capacity, report);
   add_failures(trace, recording, report);
   add_timeline(trace, restores_of(all), report);

@@ -49,13 +49,14 @@ enum class Mishap : uint8_t {
   kResume,
   kIsolate,
   kHeal,
-  kStarve
+  kStarve,
+  kRoll,  // A restart as an operator makes it.
 };
 enum class Role : uint8_t { kOwner, kWorker, kMasterLeader, kMasterFollower };
 
 inline constexpr const char* kOpNames[] = {"restore", "get", "put", "delete"};
-inline constexpr const char* kMishapNames[] = {"kill",   "restart", "restart_empty", "pause",
-                                               "resume", "isolate", "heal",          "starve"};
+inline constexpr const char* kMishapNames[] = {
+    "kill", "restart", "restart_empty", "pause", "resume", "isolate", "heal", "starve", "roll"};
 inline constexpr const char* kRoleNames[] = {"owner", "worker", "master_leader", "master_follower"};
 
 struct Fault {

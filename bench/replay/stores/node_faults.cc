@@ -76,6 +76,12 @@ Result<> NodeFaults::apply(Mishap what, local::Node& node) {
       signal(SIGKILL);
       killed_.insert(node.name);
       return {};
+    case Mishap::kRoll:
+      if (Result<> ended = local::kill_nodes({node}, node.socket.empty() ? SIGTERM : SIGUSR2);
+          !ended) {
+        return ended;
+      }
+      [[fallthrough]];
     case Mishap::kRestart:
     case Mishap::kRestartEmpty:
       return restart(node, what == Mishap::kRestartEmpty);
@@ -106,7 +112,8 @@ Result<> NodeFaults::restart(local::Node& node, bool empty) {
     fs::remove_all(node.data_dir, error);
     fs::create_directory(node.data_dir, error);
   }
-  if (const Result<> started = local::start_node(node, lifetime_); !started) {
+  const auto start = empty ? local::start_node_afresh : local::start_node;
+  if (const Result<> started = start(node, lifetime_); !started) {
     return started;
   }
   killed_.erase(node.name);
