@@ -11,6 +11,7 @@ from control_plane import TOOLS
 from harness import ROOT, output_of
 
 IMAGE = "--set=image.repository=registry.example.com/poolkv"
+KEEPERS = "poolkv-keeper"
 
 
 @pytest.fixture
@@ -22,7 +23,8 @@ def namespace(api, request):
 
 def render(api, *flags):
     text = api.helm("template", "poolkv", built("*.tgz"), IMAGE, *flags)
-    return {each["kind"]: each for each in yaml.safe_load_all(text)}
+    made = [each for each in yaml.safe_load_all(text) if each["metadata"]["name"] != KEEPERS]
+    return {each["kind"]: each for each in made}
 
 
 def install_refusal(api, namespace, *flags):
@@ -93,6 +95,11 @@ def test_the_memory_limit_counts_the_pool(api):
 def test_an_owner_is_never_process_1(api, host_pid: str) -> None:
     pod = render(api, f"--set=owners.hostPID={host_pid}")["DaemonSet"]["spec"]["template"]["spec"]
     assert pod["hostPID"] != pod["shareProcessNamespace"]
+
+
+def test_a_node_short_of_memory_kills_workers_before_the_owner(api) -> None:
+    pod = render(api)["DaemonSet"]["spec"]["template"]["spec"]
+    assert pod["priorityClassName"] == "system-node-critical"
 
 
 def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api):

@@ -84,6 +84,9 @@ class Fleet:
     def owners(self) -> list[Pod]:
         return self.pods("app.kubernetes.io/component=owner")
 
+    def keepers(self) -> list[Pod]:
+        return self.pods("app.kubernetes.io/component=keeper")
+
     def engines(self) -> list[Pod]:
         return self.pods("app=vllm", "/api/v1/pods")
 
@@ -245,6 +248,23 @@ def test_an_upgrade_replaces_every_pod_and_loses_no_value(fleet):
     assert not set(old) & set(fleet.masters() + fleet.owners())
     status = json.loads(fleet.masters()[0].exec("poolkv", "status", "--json"))
     assert [owner["pool_bytes"] for owner in status["owners"]] == [320 << 20] * 3
+    assert not any("moving values" in pod.log.read_text() for pod in old)
+
+
+def test_owners_that_all_crash_keep_their_pools(fleet):
+    old = fleet.owners()
+    for pod in old:
+        pod.stop(grace_seconds=0)
+    wait_until(lambda: not set(old) & set(fleet.owners()), "they have gone")
+    fleet.pass_values()
+
+
+def test_an_owner_whose_node_shuts_down_moves_its_values_away(fleet):
+    owner = fleet.owners()[0]
+    (keeper,) = [pod for pod in fleet.keepers() if pod.spec["nodeName"] == owner.spec["nodeName"]]
+    fleet.api.kubectl("delete", "pod", owner.name, keeper.name, NAMESPACE)
+    assert "nothing is left to move" in owner.log.read_text()
+    fleet.pass_values()
 
 
 def test_an_upgrade_whose_drains_time_out_loses_no_value(fleet):
@@ -252,7 +272,7 @@ def test_an_upgrade_whose_drains_time_out_loses_no_value(fleet):
     for _ in range(4):
         fleet.pass_values()
     values = yaml.safe_load((fleet.folder / "values.yaml").read_text())
-    values["owners"]["drainSeconds"] = 0
+    values["owners"] |= {"drainSeconds": 0, "keepPools": False}
     (fleet.folder / "values.yaml").write_text(yaml.dump(values))
     fleet.follow("Upgrade")
     fleet.pass_values()
@@ -363,6 +383,9 @@ def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
         pods = fleet.masters() + fleet.owners()
         return [pod for pod in pods if RELEASED_VERSION in pod.spec["containers"][0]["image"]]
 
+    values = yaml.safe_load((fleet.folder / "values.yaml").read_text())
+    del values["owners"]["keepPools"]
+    (fleet.folder / "values.yaml").write_text(yaml.dump(values))
     fleet.take_chart_from(pack_released_chart(tmp_path))
     fleet.follow("Start afresh")
     fleet.take_chart_from(DIST)

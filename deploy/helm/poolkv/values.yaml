@@ -54,6 +54,7 @@ owners:
   # journal/installing.md.
   hostNetwork: false
   hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
+  keepPools: true            # A keeper on each node holds the pool while its owner's pod is replaced.
   drainSeconds: 60           # How long an owner that is stopped may move its values away.
   lastCopySeconds: 31536000  # And how much longer, while it has some value's last copy. Then it is killed.
   # If true, an upgrade may begin while several owners are not ready; there is no gain to measure.
@@ -63,7 +64,7 @@ owners:
   nodeSelector: {}
   tolerations:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
-  priorityClassName: ""
+  priorityClassName: system-node-critical  # So that a node short of memory kills workers first.
   extraArgs: []
 
 # A PodMonitor and alerts for the Prometheus Operator, and a dashboard for Grafana's sidecar.

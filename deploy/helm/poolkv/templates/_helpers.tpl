@@ -62,6 +62,21 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
+{{/* Kubernetes makes the folder for root. Only the owner's user may be able to put a socket in it. */}}
+{{- define "poolkv.takeSocketFolder" -}}
+- name: socket-folder
+  {{- include "poolkv.image" . | nindent 2 }}
+  command: [chown, poolkv, /run/poolkv]
+  securityContext:
+    runAsNonRoot: false
+    runAsUser: 0
+    allowPrivilegeEscalation: false
+    readOnlyRootFilesystem: true
+    capabilities: {drop: [ALL], add: [CHOWN]}
+  volumeMounts:
+    - {name: socket, mountPath: /run/poolkv}
+{{- end }}
+
 {{/* Takes the root context and the values of masters or of owners. */}}
 {{- define "poolkv.pod" -}}
 automountServiceAccountToken: false

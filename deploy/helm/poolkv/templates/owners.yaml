@@ -26,20 +26,8 @@ spec:
       shareProcessNamespace: {{ not $owners.hostPID }}
       hostNetwork: {{ $owners.hostNetwork }}
       dnsPolicy: ClusterFirstWithHostNet
-      terminationGracePeriodSeconds: {{ add $owners.drainSeconds $owners.lastCopySeconds }}
-      initContainers:
-        # Kubernetes makes the folder for root. Only the owner may be able to put a socket in it.
-        - name: socket-folder
-          {{- include "poolkv.image" . | nindent 10 }}
-          command: [chown, poolkv, /run/poolkv]
-          securityContext:
-            runAsNonRoot: false
-            runAsUser: 0
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL], add: [CHOWN]}
-          volumeMounts:
-            - {name: socket, mountPath: /run/poolkv}
+      terminationGracePeriodSeconds: {{ add 5 $owners.drainSeconds $owners.lastCopySeconds }}
+      initContainers: {{- include "poolkv.takeSocketFolder" . | nindent 8 }}
       containers:
         - name: owner
           {{- include "poolkv.container" . | nindent 10 }}
@@ -55,6 +43,10 @@ spec:
             - --socket-group=poolkv
             - --pool={{ include "poolkv.poolMiB" . }}MiB
             - --drain-timeout={{ $owners.drainSeconds }}s
+            {{- if $owners.keepPools }}
+            # If the node shuts down or leaves, its keeper's pod goes too, and the owner drains.
+            - --restart-at-sigterm=5s
+            {{- end }}
           args: {{ toJson $owners.extraArgs }}
           env:
             - name: NODE_NAME
@@ -81,4 +73,18 @@ spec:
           hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}
         - name: credentials
           secret: {secretName: {{ quote .Values.credentials.owner }}, defaultMode: 288}  # 0440
+{{- if hasPrefix "system-" $owners.priorityClassName }}
+---
+# Some clusters admit that class only in a namespace that has a quota for it.
+apiVersion: v1
+kind: ResourceQuota
+metadata:
+  name: {{ .Release.Name }}-owner
+  labels: {{- $selector | nindent 4 }}
+spec:
+  hard: {pods: 1M}
+  scopeSelector:
+    matchExpressions:
+      - {scopeName: PriorityClass, operator: In, values: [{{ quote $owners.priorityClassName }}]}
+{{- end }}
 {{- end }}
