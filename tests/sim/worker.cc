@@ -310,7 +310,7 @@ void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Dura
   }
   // A caller who fills slots says `if_absent` only at the commit.
   if (if_absent && !pin && world_.chance(0.6)) {
-    request.unless_saved = protocol::UnlessSaved{keys, owner_.clock() + timeout / 4};
+    request.unless_saved = protocol::UnlessSaved{keys, owner_.clock() + timeout / 4, timeout / 16};
   }
   call(request, [=, this, floors = floors_of(keys),
                  began = world_.now()](const WorkerReply& reply) {

@@ -58,6 +58,8 @@ void add_metrics(const pool::Pool& pool, service::Metrics& out) {
             pool.huge_page_bytes());
   out.gauge("owner_trusts_memory", "1 while workers take views without verifying them.",
             pool.annex().trusts_memory ? 1 : 0);
+  out.gauge("owner_save_wait_seconds", "For how long a save would stand in line on this host.",
+            in_seconds(pool.annex().save_wait.load()));
 
   pool::ReadHistograms reads{};
   pool.add_read_histograms(reads);

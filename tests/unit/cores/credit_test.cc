@@ -260,6 +260,12 @@ TEST_F(EqualKeys, ATwinWhoseWorkerIsPausedIsNotWaitedFor) {
   EXPECT_EQ(answer().value().outcome, WriteOutcome::kApplied);
 }
 
+TEST_F(EqualKeys, ASaveThatIsCancelledWaitsNoMore) {
+  EXPECT_FALSE(ask(save()));
+  rig.request(protocol::Cancel{{protocol::RequestId{}}});
+  EXPECT_TRUE(answer());
+}
+
 TEST_F(EqualKeys, APlainPutWaitsForNone) {
   const Time began = rig.now();
   EXPECT_TRUE(rig.put_and_get(kWanted));

@@ -50,7 +50,12 @@ void Reservations::sift(const std::shared_ptr<Request>& request) {
   const std::vector<Digest>& keys = message.unless_saved->keys;
   const Deadline deadline{std::min(message.unless_saved->search_until, message.deadline),
                           request->worker, message.id};
-  const auto try_again = [this, request] { await_credit(request); };
+  const auto try_again = [this, request](bool in_time) {
+    if (!in_time) {
+      request->message.unless_saved->search_until = context_.now;  // It may have been cancelled.
+    }
+    await_credit(request);
+  };
   if (context_.now < deadline.at && twins_.await(keys, deadline, try_again)) {
     return;
   }

@@ -84,6 +84,7 @@ class SaveCredit {
   uint64_t bytes_in_line_ = 0;
   Time line_began_;
   bool may_move_ = false;
+  std::optional<Duration> shown_wait_;
 
   // Fading sums over the times with a line, since only those show what the host can do.
   double delivered_;

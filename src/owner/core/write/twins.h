@@ -20,23 +20,23 @@ class Twins {
 
  public:
   using Claim = std::unique_ptr<Twins, Release>;
+  using Done = std::function<void(bool in_time)>;
 
   explicit Twins(Context& context) : context_(context) {}
 
   // Empty if the key is claimed already.
   [[nodiscard]] Claim claim(const Digest& key);
   // False if none of the keys is claimed. Otherwise it calls `done` later, by the deadline.
-  [[nodiscard]] bool await(std::span<const Digest> keys, const Deadline& deadline,
-                           std::function<void()> done);
+  [[nodiscard]] bool await(std::span<const Digest> keys, const Deadline& deadline, Done done);
 
  private:
   struct Waiter {
-    std::function<void()> done;
+    Done done;
     Alarms::Handle alarm;
   };
 
   void release(const Digest& key);
-  void wake(uint64_t waiter);
+  void wake(uint64_t waiter, bool in_time);
 
   Context& context_;
   absl::flat_hash_map<Digest, std::vector<uint64_t>> claimed_;  // With those who wait for each.
