@@ -127,6 +127,22 @@ TEST_F(QuorumReadsTest, OnceALeaderIsOverdueItsKeysDoNotWaitUntilItReplies) {
   EXPECT_EQ(pass(0s), "");
 }
 
+TEST_F(QuorumReadsTest, AFailedLeadersChainIsAskedForWholeWhileTheVotersAreQuick) {
+  const auto set_round_trips = [&](Duration round_trip) {
+    for (int count = 0; count < 100; ++count) {
+      for (uint64_t link = 2; link <= 7; ++link) {
+        links_.hedge_policy().on_answer(LinkId{link}, state_.now - round_trip, state_.now);
+      }
+    }
+  };
+  links_.hedge_policy().on_overdue(LinkId{1}, state_.now);
+  pass(HedgePolicy::kFailedAfter);
+  set_round_trips(1ms);
+  EXPECT_EQ(rounds_for(3 * kBurst, 0s), 3 * kBurst);
+  set_round_trips(kDelay);
+  EXPECT_EQ(rounds_for(3 * kBurst, 0s), kBurst);
+}
+
 TEST_F(QuorumReadsTest, WithoutALeaderTheVotersAreAskedAtOnce) {
   links_.on_link_down(LinkId{1});
   reads_.watch(kKey);

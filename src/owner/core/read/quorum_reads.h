@@ -76,6 +76,7 @@ class QuorumReads {
   void continue_round(const Digest& key, Watch& watch);
   void back_off(const Digest& key, Watch& watch);
   bool can_afford(const Digest& key) const;
+  void pay_for(const Digest& key);
   Time failure_time(const Digest& key) const;
   void decide(Digest key, protocol::QuorumReadId id, const protocol::Vote& verdict);
   // False if there was nobody to ask.
@@ -87,6 +88,7 @@ class QuorumReads {
   Decided decided_;
   HedgePolicy& hedge_policy_;
   RetryBudget budget_{kBudget};
+  size_t keys_paid_for_ = 0;  // In this poll, and not yet asked for.
 
   absl::flat_hash_map<Digest, Watch> watches_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> agenda_;  // With outdated entries.
