@@ -22,6 +22,12 @@ def total(masters: list[Node], name: str) -> int:
     return int(sum(map(float, re.findall(rf"^poolkv_master_{name} (\S+)", pages, re.MULTILINE))))
 
 
+def are_in_their_places(masters: list[Node]) -> bool:
+    """Until then leaders change because of the restarts, with or without load."""
+    led = [total([master], "shards_led") for master in masters]
+    return sum(led) == total(masters[:1], "shards") and max(led) - min(led) <= 1
+
+
 @pytest.mark.hogs_cores
 def test_no_leader_changes_because_of_load(hosts):
     """Bug 43."""
@@ -32,6 +38,7 @@ def test_no_leader_changes_because_of_load(hosts):
     for master, core in zip(masters, cores, strict=True):
         master.restart(["taskset", "-c", str(core), *master.argv])
     wait_until(lambda: all(master.is_ready() for master in masters), "the masters are up")
+    wait_until(lambda: are_in_their_places(masters), "the groups have gone back to their places")
 
     with ExitStack() as stack:
         load = ["control", "--connect", *MASTERS.values(), "--owners", 300, "--threads", 3]

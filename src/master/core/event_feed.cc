@@ -10,8 +10,8 @@ constexpr size_t kKeptEvents = 65'536;
 
 void EventFeed::publish(const protocol::Event& event) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [link, queue] : subscribers_) {
-    queue->send(event, Urgency::kLazy);
+  for (const auto& [link, address] : subscribers_) {
+    address.send(event, Urgency::kLazy);
   }
   if (latest_.size() < kKeptEvents) {
     latest_.push_back(event);
@@ -22,8 +22,7 @@ void EventFeed::publish(const protocol::Event& event) {
   }
 }
 
-void EventFeed::subscribe(LinkId link, std::shared_ptr<LinkQueue> queue,
-                          const protocol::Subscribe& request) {
+void EventFeed::subscribe(const Address& address, const protocol::Subscribe& request) {
   std::map<GroupId, uint64_t> seen;
   for (const protocol::EventCount& count : request.seen) {
     seen[count.group] = count.events;
@@ -33,10 +32,10 @@ void EventFeed::subscribe(LinkId link, std::shared_ptr<LinkQueue> queue,
     const protocol::Event& event = latest_[(oldest_ + age) % kKeptEvents];
     if (const auto found = seen.find(event.group);
         found != seen.end() && event.sequence > found->second) {
-      queue->send(event);
+      address.send(event);
     }
   }
-  subscribers_[link] = std::move(queue);
+  subscribers_[address.link] = address;
 }
 
 void EventFeed::unsubscribe(LinkId link) {

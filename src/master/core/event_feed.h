@@ -1,9 +1,8 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
-#include "master/core/frontend/link_queue.h"
+#include "master/core/lanes/doorbell.h"
 
 namespace poolkv::master {
 
@@ -13,12 +12,12 @@ class EventFeed {
  public:
   void publish(const protocol::Event& event);
 
-  void subscribe(LinkId link, std::shared_ptr<LinkQueue> queue, const protocol::Subscribe& request);
+  void subscribe(const Address& address, const protocol::Subscribe& request);
   void unsubscribe(LinkId link);
 
  private:
   SpinningMutex mutex_;
-  std::map<LinkId, std::shared_ptr<LinkQueue>> subscribers_;
+  std::map<LinkId, Address> subscribers_;
   std::vector<protocol::Event> latest_;  // A ring, once it is full.
   size_t oldest_ = 0;
 };

@@ -2,28 +2,27 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <memory>
-
-#include "master/core/frontend/link_queue.h"
+#include "master/core/lanes/doorbell.h"
 
 namespace poolkv::master {
 
-// The links' queues by their ids, for the consensus thread. Messages to any other id are dropped.
+// The links' addresses by their ids, for the consensus thread. Messages to any other id are
+// dropped.
 class Outbox {
  public:
-  void open(LinkId link, std::shared_ptr<LinkQueue> queue) { queues_[link] = std::move(queue); }
-  void close(LinkId link) { queues_.erase(link); }
+  void open(LinkId link, const Address& address) { addresses_[link] = address; }
+  void close(LinkId link) { addresses_.erase(link); }
 
-  std::shared_ptr<LinkQueue> queue(LinkId link) const { return queues_.at(link); }
+  Address address(LinkId link) const { return addresses_.at(link); }
 
   void send(LinkId link, const protocol::FromMaster& message) {
-    if (const auto found = queues_.find(link); found != queues_.end()) {
-      found->second->send(message);
+    if (const auto found = addresses_.find(link); found != addresses_.end()) {
+      found->second.send(message);
     }
   }
 
  private:
-  absl::flat_hash_map<LinkId, std::shared_ptr<LinkQueue>> queues_;
+  absl::flat_hash_map<LinkId, Address> addresses_;
 };
 
 }  // namespace poolkv::master

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <limits>
 
 #include "master/core/crew.h"
@@ -30,12 +29,7 @@ class Host {
 // All that a master's threads have in common. Each part is safe for any of them.
 struct Shared {
   Shared(Host& host, MasterId self, const FleetState& fleet, Signal& needs_round, Crew& crew)
-      : host(host),
-        self(self),
-        fleet(fleet),
-        needs_round(needs_round),
-        crew(crew),
-        urgent_links(crew.threading.link_threads) {}
+      : host(host), self(self), fleet(fleet), needs_round(needs_round), crew(crew) {}
 
   // Null if this master has never had a replica of it.
   Shard* shard(GroupId id) const { return shards[raw(id)]; }
@@ -48,8 +42,7 @@ struct Shared {
   }
   void wake_link_threads() {
     for (size_t thread = 0; thread < crew.link_threads_in_use(); ++thread) {
-      const bool has_notices = crew.doorbell(thread).signal().claim_wake();
-      if (urgent_links[thread].signal().claim_wake() || has_notices) {
+      if (crew.doorbell(thread).signal().claim_wake()) {
         host.wake_link_thread(thread);
       }
     }
@@ -69,7 +62,6 @@ struct Shared {
   Crew& crew;
   // One for every possible id, so that finding a shard takes no lock. Each is set once.
   std::vector<std::atomic<Shard*>> shards{size_t{std::numeric_limits<uint16_t>::max()} + 1};
-  std::deque<UrgentLinks> urgent_links;  // By link thread.
   Inbox inbox;
 };
 

@@ -62,11 +62,9 @@ class LanesTest : public testing::Test, private Host {
 
   // Since the last call.
   std::vector<LaneReader::Answer> heard() {
-    client_.queue->send_encoded({}, Urgency::kNow);
-    protocol::Batches batches;
-    client_.queue->take(batches);
+    client_.queue.send_encoded({}, Urgency::kNow);
     std::vector<LaneReader::Answer> bodies;
-    batches.drain([&](ByteSpan batch) {
+    client_.queue.flush([&](ByteSpan batch) {
       EXPECT_TRUE(decode_each<protocol::FromMaster>(batch, [&](protocol::FromMaster& message) {
         bodies.push_back(std::get<protocol::ShardReply>(message).body);
       }));
@@ -87,8 +85,8 @@ class LanesTest : public testing::Test, private Host {
   Shared shared_{*this, MasterId{1}, context_.fleet, context_.needs_round, context_.crew};
   Shard shard_{kShard, context_};
   LaneReader reader_{shared_, 0};
-  LaneReader::Client& client_ = reader_.open(
-      LinkId{1}, std::make_shared<LinkQueue>(LinkId{1}, kNewestFormat, shared_.urgent_links[0]));
+  std::vector<LinkId> due_;
+  LaneReader::Client& client_ = reader_.open({LinkId{1}, kNewestFormat, due_});
 };
 
 TEST_F(LanesTest, LookupsAndRenewalsWaitForNoWriter) {

@@ -2,6 +2,7 @@
 
 #include "master/core/frontend/link_queue.h"
 #include "master/core/frontend/load_shedder.h"
+#include "master/core/lanes/doorbell.h"
 #include "newest_format.h"
 
 namespace poolkv::master {
@@ -121,16 +122,10 @@ class LinkQueueTest : public testing::Test {
  protected:
   static protocol::Leading message(uint64_t number) { return {.term = Term{number}}; }
 
-  // As the link's thread does when it is woken.
   std::vector<uint64_t> sent() {
-    std::vector<LinkId> due;
-    home_.take(due);
-    protocol::Batches batches;
-    if (!due.empty()) {
-      queue_.take(batches);
-    }
     std::vector<uint64_t> numbers;
-    batches.drain([&](ByteSpan batch) {
+    due_.clear();
+    queue_.flush([&](ByteSpan batch) {
       EXPECT_TRUE(decode_each<protocol::FromMaster>(batch, [&](const auto& one) {
         numbers.push_back(raw(std::get<protocol::Leading>(one).term));
       }));
@@ -138,17 +133,27 @@ class LinkQueueTest : public testing::Test {
     return numbers;
   }
 
-  UrgentLinks home_;
-  LinkQueue queue_{LinkId{1}, kNewestFormat, home_};
+  std::vector<LinkId> due_;
+  LinkQueue queue_{LinkId{1}, kNewestFormat, due_};
 };
 
-TEST_F(LinkQueueTest, ALazyMessageRidesAheadOfAnUrgentOneWhichWakesTheThreadOnce) {
+TEST(DoorbellTest, OnlyUrgentMailWakesTheThreadAndThatOnce) {
+  Doorbell bell;
+  const Address address{&bell, LinkId{1}, kNewestFormat};
+  address.send(protocol::Leading{}, Urgency::kLazy);
+  EXPECT_FALSE(bell.signal().claim_wake());
+  address.send(protocol::Leading{});
+  EXPECT_TRUE(bell.signal().claim_wake());
+  address.send(protocol::Leading{});
+  EXPECT_FALSE(bell.signal().claim_wake());
+}
+
+TEST_F(LinkQueueTest, ALazyMessageRidesAheadOfAnUrgentOne) {
   queue_.send(message(1), Urgency::kLazy);
-  EXPECT_FALSE(home_.signal().claim_wake());
+  EXPECT_TRUE(due_.empty() && sent().empty());
   queue_.send(message(2));
-  EXPECT_TRUE(home_.signal().claim_wake());
   queue_.send(message(3));
-  EXPECT_FALSE(home_.signal().claim_wake());
+  EXPECT_EQ(due_, std::vector{LinkId{1}});
   EXPECT_EQ(sent(), (std::vector<uint64_t>{1, 2, 3}));
 }
 

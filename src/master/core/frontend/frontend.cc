@@ -17,9 +17,9 @@ constexpr Duration kLatenessLasts = 5s;
 }  // namespace
 
 void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name, Format format) {
-  const auto queue = std::make_shared<LinkQueue>(link, format, shared_.urgent_links[thread_]);
-  links_.emplace(link, Link{LinkGate(party, name), reader_.open(link, queue)});
-  shared_.inbox.add({link, Inbox::LinkUp{std::move(name), queue}});
+  links_.emplace(link, Link{LinkGate(party, name), reader_.open({link, format, due_})});
+  const Address address{&shared_.crew.doorbell(thread_), link, format};
+  shared_.inbox.add({link, Inbox::LinkUp{std::move(name), address}});
 }
 
 bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
@@ -28,7 +28,6 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
   if (last_read_ != id) {
     end_visit(now);
     last_read_ = id;
-    link.client.queue->attend();
     shedder_.begin_visit(link.last_lap, links_.size(), now);
   }
   shedder_.begin_frame(now, batch.size());
@@ -46,14 +45,14 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
     }
   };
   const bool is_sound =
-      decode_each<protocol::ToMaster>(batch, link.client.queue->format(), check_and_take);
+      decode_each<protocol::ToMaster>(batch, link.client.queue.format(), check_and_take);
   serve_admitted(link, now);
   return is_sound && verdict != LinkGate::Verdict::kClose;
 }
 
 // Its leases run on: a dead owner's workers can hit its index until the deadline.
 void Frontend::on_link_down(LinkId link) {
-  links_.extract(link).mapped().client.queue->close();
+  links_.erase(link);
   reader_.close(link);
   shared_.inbox.add({link, Inbox::LinkDown{}});
 }
@@ -68,7 +67,6 @@ Time Frontend::poll(Time now) {
   if (lazy_turn_.due(now)) {
     end_lazy_turn();
   }
-  shared_.urgent_links[thread_].take(due_);
   shared_.wake_link_threads();
   std::ranges::sort(due_);  // Some came in a hash table's order.
   for (const LinkId id : due_) {
@@ -139,14 +137,14 @@ void Frontend::end_lazy_turn() {
   is_crowded_ = speakers >= kCrowd;
   shared_.crew.doorbell(thread_).set_crowded(is_crowded_);
   for (const auto& [id, link] : links_) {
-    link.client.queue->end_lazy_turn(is_crowded_);
+    link.client.queue.end_lazy_turn(is_crowded_);
   }
 }
 
 void Frontend::flush(LinkId link) {
   if (const auto found = links_.find(link); found != links_.end()) {
-    found->second.client.queue->take(batches_);
-    batches_.drain([&](ByteSpan batch) { shared_.host.send(thread_, link, batch); });
+    found->second.client.queue.flush(
+        [&](ByteSpan batch) { shared_.host.send(thread_, link, batch); });
   }
 }
 

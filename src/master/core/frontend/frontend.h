@@ -48,6 +48,7 @@ class Frontend {
 
   Shared& shared_;
   const size_t thread_;
+  std::vector<LinkId> due_;  // They have something urgent to send.
   LaneReader reader_;
   absl::flat_hash_map<LinkId, Link> links_;
   LinkId last_read_{};  // It is answered when the thread moves on, so frames that came together go
@@ -58,10 +59,8 @@ class Frontend {
   std::atomic<Time> late_until_;
   bool is_crowded_ = false;
 
-  // These are empty between calls, and kept for their memory.
+  // It is empty between calls, and kept for its memory.
   std::vector<protocol::ShardRequest> admitted_;
-  std::vector<LinkId> due_;
-  protocol::Batches batches_;
 };
 
 }  // namespace poolkv::master

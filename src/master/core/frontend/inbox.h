@@ -1,8 +1,6 @@
 #pragma once
 
-#include <memory>
-
-#include "master/core/frontend/link_queue.h"
+#include "master/core/lanes/doorbell.h"
 
 namespace poolkv::master {
 
@@ -12,7 +10,7 @@ class Inbox {
  public:
   struct LinkUp {
     std::string name;
-    std::shared_ptr<LinkQueue> queue;
+    Address address;
   };
 
   struct LinkDown {};

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/spinning_mutex.h"
-#include "master/core/frontend/signal.h"
+#include <vector>
+
 #include "protocol/batches.h"
 #include "protocol/control.h"
 
@@ -15,56 +15,43 @@ enum class Urgency : uint8_t {
   kNow,
 };
 
-// Those of one link thread's links that have something urgent to send.
-class UrgentLinks {
+constexpr bool cannot_wait(Urgency urgency, bool is_crowded) {
+  return urgency == Urgency::kNow || (urgency == Urgency::kSoon && !is_crowded);
+}
+
+// What waits to be sent on one link. Only the link's own thread touches it.
+class LinkQueue {
  public:
-  void add(LinkId link);  // Any thread.
-  // Swaps the list for `links`, which is empty.
-  void take(std::vector<LinkId>& links);
-  Signal& signal() { return signal_; }
+  // It adds its link to `due` when it has something urgent.
+  LinkQueue(LinkId link, Format format, std::vector<LinkId>& due)
+      : format_(format), link_(link), due_(due) {}
 
- private:
-  Signal signal_;
-  SpinningMutex mutex_;
-  std::vector<LinkId> links_;
-};
-
-// What waits to be sent on one link. Any thread adds to it, and only the link's own thread sends.
-class alignas(64) LinkQueue {
- public:
-  LinkQueue(LinkId link, Format format, UrgentLinks& home)
-      : format_(format), link_(link), home_(home) {}
-
+  LinkId link() const { return link_; }
   Format format() const { return format_; }
 
   void send(const protocol::FromMaster& message, Urgency urgency = Urgency::kNow);
   void send_encoded(ByteSpan message, Urgency urgency);
 
-  // The rest is for the link's thread.
-
-  // It will call `take` without being asked.
-  void attend();
   // Makes urgent what has waited since the last turn.
   void end_lazy_turn(bool is_crowded);
-  // Swaps all that waits for `batches`, which is empty, if any of it is urgent.
-  void take(protocol::Batches& batches);
-  // Later messages are dropped.
-  void close();
+  // Calls `transmit(batch)` for all that waits, if any of it is urgent.
+  void flush(auto transmit) {
+    if (std::exchange(is_urgent_, false)) {
+      has_waited_ = false;
+      batches_.drain(transmit);
+    }
+  }
 
  private:
   void heed(Urgency urgency);
-  void make_urgent();
 
-  SpinningMutex mutex_;
-  bool is_open_ = true;
   bool is_urgent_ = false;
-  bool is_attended_ = false;
   bool has_waited_ = false;
   bool is_crowded_ = false;
   const Format format_;
   protocol::Batches batches_;
   const LinkId link_;
-  UrgentLinks& home_;
+  std::vector<LinkId>& due_;
 };
 
 }  // namespace poolkv::master

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/spinning_mutex.h"
 #include "consensus/groups.h"
 #include "master/core/lanes/errands.h"
 #include "master/core/lanes/notices.h"

@@ -32,9 +32,9 @@ bool may_read(const Lane& lane, const Digest& key) {
 
 }  // namespace
 
-LaneReader::Client& LaneReader::open(LinkId link, std::shared_ptr<LinkQueue> queue) {
+LaneReader::Client& LaneReader::open(const LinkQueue& queue) {
   shared_.crew.bring_in(thread_);
-  return *(clients_[link] = std::make_unique<Client>(Client{link, std::move(queue)}));
+  return *(clients_[queue.link()] = std::make_unique<Client>(Client{queue}));
 }
 
 void LaneReader::serve(Client& client, std::span<const ShardRequest> requests,
@@ -74,7 +74,7 @@ void LaneReader::probe(Client& client, const protocol::ProbeChain& chain, bool i
     end_visits();
     keys = keys.subspan(few.size());
   }
-  client.queue->send(std::move(probed));
+  client.queue.send(std::move(probed));
 }
 
 protocol::Vote LaneReader::probe_one(const Visit& visit, Client& client, Incarnation asker,
@@ -99,15 +99,15 @@ void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup,
   protocol::QuorumAnswer abstention{.id = lookup.id, .master = shared_.self};
   Lane* lane = visit(lookup.shard, now).lane;
   if (lane == nullptr) {
-    client.queue->send(std::move(abstention));
+    client.queue.send(std::move(abstention));
   } else if (!is_admitted || is_full(*lane)) {
     ++refused_reads_;
     abstention.term = lane->view.seat->applied_term;
     abstention.voters = lane->view.seat->voters;
-    client.queue->send(std::move(abstention));
+    client.queue.send(std::move(abstention));
   } else {
-    lane->errands.in_order.emplace_back(
-        Forwarded<protocol::QuorumLookup>{client.link, client.queue->format(), kAll, lookup});
+    lane->errands.in_order.emplace_back(Forwarded<protocol::QuorumLookup>{
+        client.queue.link(), client.queue.format(), kAll, lookup});
     if (std::ranges::count(asked_, lookup.shard) == 0) {
       asked_.push_back(lookup.shard);
     }
@@ -118,7 +118,7 @@ void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup,
 void LaneReader::refuse(Client& client, const ShardRequest& request) {
   if (const auto* lookup = std::get_if<protocol::Lookup>(&request.body)) {
     ++refused_reads_;
-    client.queue->send(ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
+    client.queue.send(ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
   }
 }
 
@@ -169,6 +169,7 @@ LaneReader::Visit LaneReader::visit(GroupId id, Time now) {
   Lane& lane = shard->lane(thread_);
   lane.mutex.lock();
   lane.latest = std::max(lane.latest, now);
+  deliver_mail();
   if (!lane.notices.empty() && enforced(Safeguard::kReadNoticesFirst)) {
     deliver(id, lane.notices);
   }
@@ -201,7 +202,7 @@ void LaneReader::serve_one(const Visit& visit, Client& client, const ShardReques
   if (session != nullptr && session->epoch == request.epoch) {
     if (std::optional<Answer> answer = is_renewal ? renew(visit, *session, request, admitted_saves)
                                                   : look_up(visit, request.owner, *lookup)) {
-      client.queue->send(ShardReply{request.shard, request.epoch, *std::move(answer)});
+      client.queue.send(ShardReply{request.shard, request.epoch, *std::move(answer)});
       if (lookup != nullptr && lookup->is_use) {
         note_left(request.shard, false);
       }
@@ -213,7 +214,7 @@ void LaneReader::serve_one(const Visit& visit, Client& client, const ShardReques
     return;
   }
   lane.errands.in_order.emplace_back(
-      Forwarded<ShardRequest>{client.link, client.queue->format(), admitted_saves, request});
+      Forwarded<ShardRequest>{client.queue.link(), client.queue.format(), admitted_saves, request});
   note_left(request.shard, lookup != nullptr || is_renewal);
 }
 
@@ -224,7 +225,7 @@ Session* LaneReader::live_session(const Visit& visit, Client& client) {
     return nullptr;
   }
   Session& session = client.sessions[raw(visit.id)];
-  const bool is_live = session.term == lane.view.outlook->term && lane.latest < session.expires;
+  const bool is_live = session.term == lane.view.outlook->term() && lane.latest < session.expires;
   return is_live && visit.shard->is_sure(lane.latest) ? &session : nullptr;
 }
 
@@ -241,7 +242,7 @@ std::optional<LaneReader::Answer> LaneReader::look_up(const Visit& visit, Incarn
     return protocol::Missing{lookup.key};
   }
   const Outlook& outlook = *lane.view.outlook;
-  if (outlook.roster.is_lost(record->holders)) {
+  if (outlook.is_lost(*record)) {
     return std::nullopt;
   }
   std::optional<protocol::Sources> sources;
@@ -267,7 +268,7 @@ std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session&
                                                     Percent admitted_saves) {
   Lane& lane = *visit.lane;
   const auto& renew = std::get<protocol::Renew>(request.body);
-  if (renew.term != session.term || lane.view.outlook->roster.find(request.owner) == nullptr) {
+  if (renew.term != session.term || lane.view.outlook->roster().find(request.owner) == nullptr) {
     return std::nullopt;
   }
   session.expires = lane.latest + with_drift(protocol::kServingLease);
@@ -319,15 +320,25 @@ void LaneReader::collect_notices() {
     std::unique_lock lock(lane.mutex);
     lane.notices.move_to(collected_);
     lock.unlock();
+    deliver_mail();
     deliver(id, collected_);
   }
   rung_.clear();
+  deliver_mail();
+}
+
+// It goes first, so that an owner hears of a change of members before any entry that follows it.
+void LaneReader::deliver_mail() {
+  if (Doorbell& bell = shared_.crew.doorbell(thread_); bell.has_mail()) {
+    bell.take_mail(mail_);
+    deliver(kRootGroup, mail_);
+  }
 }
 
 void LaneReader::deliver(GroupId id, Notices& notices) {
   const auto on_message = [&](LinkId link, ByteSpan message, Urgency urgency) {
     if (const auto client = clients_.find(link); client != clients_.end()) {
-      client->second->queue->send_encoded(message, urgency);
+      client->second->queue.send_encoded(message, urgency);
     }
   };
   const auto on_session = [&](LinkId link, const Session& session) {

@@ -18,14 +18,13 @@ class LaneReader {
 
   // What it knows of one link.
   struct Client {
-    LinkId link{};
-    std::shared_ptr<LinkQueue> queue;
+    LinkQueue queue;
     std::vector<Session> sessions;  // By shard.
   };
 
   LaneReader(Shared& shared, size_t thread) : shared_(shared), thread_(thread) {}
 
-  Client& open(LinkId link, std::shared_ptr<LinkQueue> queue);  // It lasts until it is closed.
+  Client& open(const LinkQueue& queue);  // It lasts until it is closed.
   void close(LinkId link) { clients_.erase(link); }
 
   // A few at a time, so that they wait for memory together.
@@ -64,6 +63,7 @@ class LaneReader {
   void await_pass(Lane& lane);
   Visit visit(GroupId id, Time now);
   void end_visits();
+  void deliver_mail();
   void deliver(GroupId id, Notices& notices);
   protocol::Vote probe_one(const Visit& visit, Client& client, Incarnation asker,
                            const Digest& key);
@@ -91,6 +91,7 @@ class LaneReader {
   // These are empty between calls, and kept for their memory.
   std::vector<GroupId> rung_;
   Notices collected_;
+  Notices mail_;
 };
 
 }  // namespace poolkv::master

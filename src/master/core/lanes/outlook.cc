@@ -2,18 +2,38 @@
 
 namespace poolkv::master {
 
+Outlook::Outlook(Term term, Roster roster, std::vector<Incarnation> overdue)
+    : term_(term), roster_(std::move(roster)), overdue_(std::move(overdue)) {
+  for (const Roster::Entry& entry : roster_.entries) {
+    if (const size_t age = raw(roster_.newest) - raw(entry.incarnation); age < is_well_.size()) {
+      is_well_[age] = !roster_.is_away(entry.incarnation);
+    }
+  }
+}
+
+// False only says that the roster must be asked.
+bool Outlook::are_all_well(const protocol::Holders& holders) const {
+  const auto is_well = [&](Incarnation holder) {
+    const uint64_t age = uint64_t{raw(roster_.newest)} - raw(holder);
+    return age < is_well_.size() && is_well_[age];
+  };
+  return holders.front() != Incarnation{} && std::ranges::all_of(protocol::named(holders), is_well);
+}
+
 protocol::Found Outlook::found(const protocol::Record& record, Incarnation asker,
                                std::optional<protocol::Sources> sources) const {
-  protocol::Found found{record, sources.has_value(), roster.is_degraded(record.holders),
+  const bool is_degraded = !are_all_well(record.holders) && roster_.is_degraded(record.holders);
+  protocol::Found found{record, sources.has_value(), is_degraded,
                         sources.value_or(protocol::Sources{})};
   auto& [first, second] = found.sources;
-  if (std::ranges::binary_search(overdue, first) && !std::ranges::binary_search(overdue, second)) {
+  if (std::ranges::binary_search(overdue_, first) &&
+      !std::ranges::binary_search(overdue_, second)) {
     std::swap(first, second);
   }
   const bool may_name_fenced = found.degraded || found.granted;
-  if (may_name_fenced && !roster.is_fenced(asker)) {  // Or it would drop a copy that is named.
-    roster.hide_fenced(found.record.holders);
-    roster.hide_fenced(found.sources);
+  if (may_name_fenced && !roster_.is_fenced(asker)) {  // Or it would drop a copy that is named.
+    roster_.hide_fenced(found.record.holders);
+    roster_.hide_fenced(found.sources);
   }
   return found;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "master/core/membership/roster.h"
 #include "protocol/shard.h"
 
@@ -7,15 +9,30 @@ namespace poolkv::master {
 
 // What a leader's answers depend on besides the record, and what seldom changes. The writer shares
 // it with the link threads, and so never changes one, but makes another.
-struct Outlook {
-  Term term{};
-  Roster roster;
-  // Sorted. They have missed a renewal: a sign of failure long before the root calls them silent.
-  std::vector<Incarnation> overdue;
+class Outlook {
+ public:
+  // The `overdue` have missed a renewal: a sign of failure long before the root calls them silent.
+  Outlook(Term term, Roster roster, std::vector<Incarnation> overdue);
 
+  Term term() const { return term_; }
+  const Roster& roster() const { return roster_; }
+  const std::vector<Incarnation>& overdue() const { return overdue_; }  // Sorted.
+
+  bool is_lost(const protocol::Record& record) const {
+    return !are_all_well(record.holders) && roster_.is_lost(record.holders);
+  }
   // With `sources`, it is a grant.
   protocol::Found found(const protocol::Record& record, Incarnation asker,
                         std::optional<protocol::Sources> sources) const;
+
+ private:
+  bool are_all_well(const protocol::Holders& holders) const;
+
+  Term term_;
+  Roster roster_;
+  std::vector<Incarnation> overdue_;
+  // By age, from the roster's newest back. It spares nearly every lookup the roster's cache misses.
+  std::bitset<4096> is_well_;
 };
 
 }  // namespace poolkv::master

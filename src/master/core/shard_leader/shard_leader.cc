@@ -28,7 +28,7 @@ ShardLeader::ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure,
 }
 
 void ShardLeader::show(std::vector<Incarnation> overdue) {
-  outlook_ = std::make_shared<Outlook>(Outlook{term_, state_.roster(), std::move(overdue)});
+  outlook_ = std::make_shared<Outlook>(term_, state_.roster(), std::move(overdue));
 }
 
 protocol::Renewed ShardLeader::renewal() const {
@@ -216,8 +216,8 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
     revocations_.on_fence(now);
   }
   if (!effect.key) {
-    if (state_.roster().rank() != outlook_->roster.rank()) {
-      show(outlook_->overdue);
+    if (state_.roster().rank() != outlook_->roster().rank()) {
+      show(outlook_->overdue());
     }
     return;
   }
@@ -298,7 +298,7 @@ void ShardLeader::do_chores(Time passed, Time now) {
     answer_postponed_renewals(now);
   }
   leases_.expire(passed, cleared_);
-  if (std::vector<Incarnation> overdue = leases_.overdue(now); overdue != outlook_->overdue) {
+  if (std::vector<Incarnation> overdue = leases_.overdue(now); overdue != outlook_->overdue()) {
     show(std::move(overdue));
   }
   clear_debts(now);
