@@ -25,6 +25,13 @@ bool is_full(const Lane& lane) {
   return lane.errands.size() >= kErrandsOfAFullLane;
 }
 
+// That is sooner and cheaper than an answer by the writer, unless the writer has lost its core.
+void await_pass(const Lane& lane, uint64_t last) {
+  for (int tries = 0; tries < kTriesForAPass && lane.passes == last; ++tries) {
+    relax();
+  }
+}
+
 bool may_read(const Lane& lane, const Digest& key) {
   return lane.view.outlook &&
          (!lane.named[stripe_of(key)] || !enforced(Safeguard::kSpareNamedStripes));
@@ -124,15 +131,17 @@ void LaneReader::refuse(Client& client, const ShardRequest& request) {
 
 // Locks the lanes, and has the keys wait for memory together.
 LaneReader::Few<LaneReader::Visit> LaneReader::prepare(const Few<Target>& targets, Time now) {
-  for (const Target& target : targets) {
-    Lane* lane = target.key != nullptr ? visit(target.shard, now).lane : nullptr;
-    if (lane != nullptr && lane->named[stripe_of(*target.key)]) {
-      await_pass(*lane);
+  Few<Visit> visits = visit_all(targets, now);
+  for (size_t at = 0; at < targets.size(); ++at) {
+    const Digest* key = targets[at].key;
+    Lane* lane = visits[at].lane;
+    if (key != nullptr && lane != nullptr && lane->named[stripe_of(*key)] &&
+        std::exchange(lane->awaited_after, lane->passes) != lane->passes) {
+      const uint64_t last = lane->passes;
+      end_visits();
+      await_pass(*lane, last);
+      visits = visit_all(targets, now);
     }
-  }
-  Few<Visit> visits;
-  for (const Target& target : targets) {
-    visits.push_back(visit(target.shard, now));
   }
   for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
     for (size_t at = 0; at < targets.size(); ++at) {
@@ -145,22 +154,23 @@ LaneReader::Few<LaneReader::Visit> LaneReader::prepare(const Few<Target>& target
   return visits;
 }
 
-// That is sooner and cheaper than an answer by the writer, unless the writer has lost its core.
-void LaneReader::await_pass(Lane& lane) {
-  const uint64_t last = lane.passes;
-  if (std::exchange(lane.awaited_after, last) == last) {
-    return;
+// In the order of their shards, as any thread must that holds several.
+LaneReader::Few<LaneReader::Visit> LaneReader::visit_all(const Few<Target>& targets, Time now) {
+  Few<std::pair<GroupId, size_t>> order;
+  for (const Target& target : targets) {
+    order.emplace_back(target.shard, order.size());
   }
-  end_visits();
-  for (int tries = 0; tries < kTriesForAPass && lane.passes == last; ++tries) {
-    relax();
+  std::ranges::sort(order);
+  Few<Visit> visits(targets.size());
+  for (const auto& [shard, at] : order) {
+    visits[at] = visit(shard, now);
   }
+  return visits;
 }
 
-// A writer holds one lane at a time, so this thread may hold any number.
 LaneReader::Visit LaneReader::visit(GroupId id, Time now) {
-  if (const auto known = std::ranges::find(visits_, id, &Visit::id); known != visits_.end()) {
-    return *known;
+  if (!visits_.empty() && visits_.back().id == id) {
+    return visits_.back();
   }
   Shard* shard = shared_.shard(id);
   if (shard == nullptr) {

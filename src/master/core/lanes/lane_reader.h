@@ -60,7 +60,7 @@ class LaneReader {
   using Few = absl::InlinedVector<T, RecordTable::kPrefetchKeys>;
 
   Few<Visit> prepare(const Few<Target>& targets, Time now);
-  void await_pass(Lane& lane);
+  Few<Visit> visit_all(const Few<Target>& targets, Time now);
   Visit visit(GroupId id, Time now);
   void end_visits();
   void deliver_mail();
