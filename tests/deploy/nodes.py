@@ -90,7 +90,8 @@ class Nodes:
         self.addresses[name] = self.network.add_host()
         room = {"cpu": "64", "memory": "512Gi", "pods": "100", "nvidia.com/gpu": "1"}
         status = {"capacity": room, "conditions": [{"type": "Ready", "status": "True"}]}
-        metadata = {"name": name, "labels": {"kubernetes.io/hostname": name}}
+        labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": f"zone-of-{name}"}
+        metadata = {"name": name, "labels": labels}
         self.api.call("POST", "/api/v1/nodes", {"metadata": metadata, "status": status})
 
     def pod(self, name: str) -> Pod | None:
@@ -299,5 +300,8 @@ class Pod:
     def _value_of(self, variable: dict) -> str:
         if "value" in variable:
             return variable["value"]
+        path = variable["valueFrom"]["fieldRef"]["fieldPath"]
+        if label := re.fullmatch(r"metadata\.labels\['(.+)'\]", path):
+            return self._metadata["labels"].get(label[1], "")
         fields = {"metadata": self._metadata, "spec": self.spec, "status": {"podIP": self.address}}
-        return reduce(dict.get, variable["valueFrom"]["fieldRef"]["fieldPath"].split("."), fields)
+        return reduce(dict.get, path.split("."), fields)

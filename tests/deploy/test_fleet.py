@@ -177,6 +177,13 @@ def test_the_guide_founds_a_fleet_that_passes_values(fleet):
     assert not any(pod.failures for pod in fleet.nodes.pods.values())
 
 
+def test_masters_and_owners_have_their_nodes_zones(fleet):
+    status = json.loads(fleet.masters()[0].exec("poolkv", "status", "--json"))
+    zones = {f"zone-of-{node}" for node in fleet.nodes.addresses}
+    assert {master["zone"] for master in status["masters"]} == zones
+    assert all(owner["zone"] == f"zone-of-{owner['name']}" for owner in status["owners"])
+
+
 def test_a_user_outside_the_group_is_kept_from_the_socket(fleet):
     with pytest.raises(AssertionError, match="Permission denied"):
         fleet.engines()[0].exec("poolkv", "get", "0/0", f"--socket={fleet.socket}", groups=(1000,))

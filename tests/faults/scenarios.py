@@ -174,6 +174,28 @@ def double_loss(rig: Rig, seconds: float):
             rig.await_service(avoiding=victims)
 
 
+def zones(rig: Rig, seconds: float) -> None:
+    """A zone comes back empty at once, stays away until all is repaired, or stands still."""
+
+    def is_spread(status: dict) -> bool:
+        return not (status["leaderless_shards"] or status["in_one_zone"])
+
+    def is_repaired(status: dict) -> bool:
+        is_noticed = any(owner["state"] == "silent" for owner in status["owners"])
+        return is_noticed and is_spread(status) and not status["under_replicated"]
+
+    steps = [(process.kill_zone, False), (process.kill_zone, True), (process.stop_zone, True)]
+    for _ in rounds(rig, seconds):
+        for fault, lasts in steps:
+            rig.pause(1, 2)
+            rig.await_status("every value to be in two zones", is_spread)
+            with rig.inject(fault) as victims:
+                if lasts:
+                    rig.await_service(avoiding=victims)
+                    rig.await_status("repairs in the other zones", is_repaired)
+            rig.await_recovery()
+
+
 def disaster(rig: Rig, seconds: float):
     """More is lost than R covers. Values go, but each loss is told and no older value returns."""
     rig.losable_machines = rig.cluster.shape.replicas
@@ -542,6 +564,7 @@ SCENARIOS = {
     ),
     "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
+    "zones": Scenario(zones, Shape(owners=7, zones=3), (Crew("roomy", threads=2, pause=0.01),)),
     "disaster": Scenario(disaster),
     "stale-routes": Scenario(stale_routes, crews=(Crew("refill", threads=6),)),
     "stalls": Scenario(stalls),

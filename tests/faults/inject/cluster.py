@@ -24,6 +24,7 @@ class Shape:
     masters: int = 3
     owners: int = 5  # The first two share a machine, and so must never count as two copies.
     replicas: int = 2
+    zones: int = 0  # The machines take them in turn.
     shard_replicas: int = 5
     pool: str = "64MiB"
     relayed: bool = False  # Links to the masters go through a relay, which can delay them.
@@ -43,6 +44,7 @@ class Master(Daemon):
 
 class Owner(Daemon):
     machine: str
+    zone: str = ""
     socket: str
     out_of_service = False  # The operator has taken it out, so the status need not miss it.
 
@@ -80,6 +82,9 @@ class Cluster:
         self.owners = [
             self._owner(name, f"machine{max(1, index)}") for index, name in enumerate(owner_names)
         ]
+        for index, owner in enumerate(self.owners if shape.zones else []):
+            owner.zone = f"zone{max(1, index) % shape.zones}"
+            owner.argv += ["--zone", owner.zone]
         self.tool = Tool(str(programs / "poolkv"), self._common_flags("operator"))
 
     @property

@@ -101,6 +101,15 @@ def kill_machine(rig: Rig):
             rig.log.write("dead", since=since, nodes=[owner.name for owner in owners])
 
 
+def kill_zone(rig: Rig):
+    """No pool counts as lost, so that the record excuses the loss of no value."""
+    yield from kill(rig, rig.zone())
+
+
+def stop_zone(rig: Rig):
+    yield from stop(rig, rig.zone())
+
+
 def stop_owner(rig: Rig):
     yield from stop(rig, [rig.any(rig.cluster.owners)])
 

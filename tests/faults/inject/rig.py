@@ -54,6 +54,10 @@ class Rig:
         machine = self.any(self.cluster.owners).machine
         return [owner for owner in self.cluster.owners if owner.machine == machine]
 
+    def zone(self) -> list[Owner]:
+        zone = self.any(self.cluster.owners).zone
+        return [owner for owner in self.cluster.owners if owner.zone == zone]
+
     @contextlib.contextmanager
     def claim(self, victims: list):
         """One fault at a time for each process."""

@@ -112,5 +112,22 @@ TEST(Placer, AWriterHoldsItsPutsUntilTheyCrowdItsPoolAndOthersHaveMoreRoom) {
   EXPECT_TRUE(writer.placer.should_hold_locally(kGiB * 3 / 4, {.surplus_bytes = kGiB / 5}));
 }
 
+TEST(Placer, RoomDoesNotOutweighADrawbackAndTheOwnerNextToAZoneGetsOnlyItsShare) {
+  Writer writer(60, 64 * kGiB);
+  writer.rooms[Incarnation{2}] = {.surplus_bytes = 32 * kGiB};
+  writer.write(kGiB);
+  std::map<Incarnation, int> chosen;
+  for (int put = 0; put < 4000; ++put) {
+    ++chosen[*writer.placer.choose(
+        writer.live, [](Incarnation) { return true; },
+        [](Incarnation owner) { return raw(owner) <= 20 ? 1U : 0U; })];
+  }
+  ASSERT_EQ(chosen.size(), 40);
+  EXPECT_EQ(chosen.begin()->first, Incarnation{21});
+  for (const auto& [owner, puts] : chosen) {
+    EXPECT_LT(puts, 200) << raw(owner);
+  }
+}
+
 }  // namespace
 }  // namespace poolkv::owner

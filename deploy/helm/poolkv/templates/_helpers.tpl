@@ -134,3 +134,9 @@ readinessProbe:
   periodSeconds: 2
   timeoutSeconds: 2
 {{- end }}
+
+{{/* From 1.35 on, Kubernetes copies this label from the node to the pod. */}}
+{{- define "poolkv.zone" -}}
+- name: POOLKV_ZONE
+  valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+{{- end }}

@@ -50,21 +50,12 @@ void RepairTargets::expire(Time now) {
   }
 }
 
-RepairTargets::Ordered RepairTargets::order(const Errand& errand, uint64_t seed, Time now) {
-  const Target* target = choose(errand, seed);
-  if (target == nullptr) {
-    return Ordered::kNever;
-  }
-  if (is_busy(target->owner)) {
-    return Ordered::kLater;
-  }
+protocol::Repair RepairTargets::order(const Target& target, const Errand& errand, Time now) {
   const auto& [record, replaces, purpose] = errand;
-  leases_.send(target->owner, protocol::Repair{record, replaces, purpose == Purpose::kRepair,
-                                               most_pinned(*target, errand)});
-  orders_[record.value.key] = {{target->owner, purpose}, record.value.size, now + kRepairTimeout};
-  Load& load = loads_[target->owner];
+  orders_[record.value.key] = {{target.owner, purpose}, record.value.size, now + kRepairTimeout};
+  Load& load = loads_[target.owner];
   load = {load.values + 1, load.bytes + record.value.size};
-  return Ordered::kNow;
+  return {record, replaces, purpose == Purpose::kRepair, most_pinned(target, errand)};
 }
 
 void RepairTargets::on_changed(const Digest& key, Incarnation adopted_by) {

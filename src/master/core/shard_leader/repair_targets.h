@@ -22,15 +22,20 @@ inline constexpr Percent kGapWorthRelief = 10;
 // The owners that could take a shard's copies, and the orders that each has yet to carry out.
 class RepairTargets {
  public:
+  struct Target {
+    Incarnation owner{};
+    protocol::ZoneId zone{};
+    uint64_t pool_bytes = 0;
+  };
+
   struct Errand {
     const protocol::Record& record;
     Incarnation replaces{};
     Purpose purpose{};
   };
-  enum class Ordered : uint8_t { kNow, kLater, kNever };  // Later, if the right target is busy.
 
   RepairTargets(const Roster& roster, const ZoneSpread& zones, const FleetState& fleet,
-                ServingLeases& leases)
+                const ServingLeases& leases)
       : roster_(roster), zones_(zones), fleet_(fleet), leases_(leases) {}
 
   bool can_take_copies(const Roster::Entry& entry) const;
@@ -39,7 +44,9 @@ class RepairTargets {
 
   // The same `seed` chooses the same target while little else changes. So a busy owner is waited
   // for, and its share does not spill over to those that would have to evict.
-  Ordered order(const Errand& errand, uint64_t seed, Time now);
+  const Target* choose(const Errand& errand, uint64_t seed) const;
+  bool is_busy(Incarnation owner) const;
+  protocol::Repair order(const Target& target, const Errand& errand, Time now);
   bool is_ordered(const Digest& key) const { return orders_.contains(key); }
   size_t orders() const { return orders_.size(); }
   void on_changed(const Digest& key, Incarnation adopted_by);
@@ -47,12 +54,6 @@ class RepairTargets {
 
  private:
   using Role = std::pair<Incarnation, Purpose>;
-
-  struct Target {
-    Incarnation owner{};
-    protocol::ZoneId zone{};
-    uint64_t pool_bytes = 0;
-  };
 
   struct Order {
     Role role;
@@ -71,18 +72,16 @@ class RepairTargets {
     Time last;
   };
 
-  const Target* choose(const Errand& errand, uint64_t seed) const;
   bool suits(const Target& target, const Errand& errand) const;
   Percent most_pinned(const Target& target, const Errand& errand) const;
   size_t drawback(const Target& target, const Errand& errand) const;
   double weight_of(const Target& target, Purpose purpose) const;
-  bool is_busy(Incarnation owner) const;
   std::optional<Role> end_order(const Digest& key);
 
   const Roster& roster_;
   const ZoneSpread& zones_;
   const FleetState& fleet_;
-  ServingLeases& leases_;
+  const ServingLeases& leases_;
   std::vector<Target> targets_;
   absl::btree_map<Digest, Order> orders_;
   absl::btree_map<Incarnation, Load> loads_;

@@ -9,7 +9,6 @@ namespace poolkv::master {
 using protocol::named;
 using protocol::OwnerState;
 using protocol::Record;
-using Ordered = RepairTargets::Ordered;
 
 namespace {
 
@@ -202,7 +201,7 @@ void Repairer::rest(Purpose purpose, Time now) {
   }
 }
 
-Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
+Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
   const Record* record = state_.records().find(key);
   if (record == nullptr || targets_.is_ordered(key)) {
     return Ordered::kNever;
@@ -220,12 +219,14 @@ Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
   // holder is mostly the writer, whose workers are likeliest to read the value.
   for (const Purpose purpose : kPurposes) {
     for (const Incarnation holder : holders | std::views::reverse) {
-      if (!line_for(purpose).is_wanted || !is_due(*record, holder, purpose)) {
-        continue;
-      }
-      if (const Ordered ordered = targets_.order({*record, holder, purpose}, seed, now);
-          ordered != Ordered::kNever) {
-        return ordered;
+      const RepairTargets::Errand errand{*record, holder, purpose};
+      const bool is_next = line_for(purpose).is_wanted && is_due(*record, holder, purpose);
+      if (const auto* target = is_next ? targets_.choose(errand, seed) : nullptr) {
+        if (targets_.is_busy(target->owner)) {
+          return Ordered::kLater;
+        }
+        leases_.send(target->owner, targets_.order(*target, errand, now));
+        return Ordered::kNow;
       }
     }
   }

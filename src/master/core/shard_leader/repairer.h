@@ -39,6 +39,8 @@ class Repairer {
   void on_declined(const Digest& key, Time now) { targets_.on_failed(key, now); }
 
  private:
+  enum class Ordered : uint8_t { kNow, kLater, kNever };  // Later, if the right target is busy.
+
   struct Line {
     bool is_wanted = false;
     bool has_tried_all = false;  // Since another owner was last found to be going.
@@ -63,7 +65,7 @@ class Repairer {
   void walk(Time now);
   void scan(const protocol::Record& record, Time now);
   bool serve(Purpose purpose, Time now);
-  RepairTargets::Ordered repair(const Digest& key, uint64_t seed, Time now);
+  Ordered repair(const Digest& key, uint64_t seed, Time now);
   void rest(Purpose purpose, Time now);
 
   const ShardState& state_;
