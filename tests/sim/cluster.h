@@ -21,6 +21,7 @@ struct Cluster {
   std::vector<OwnerProcess*> owners;
   size_t founders = 0;  // The masters may include a spare besides.
   size_t spread_from = 0;
+  size_t zones = 0;
   bool keeps_pools = false;  // Otherwise every run of an owner begins empty.
   uint64_t last_id = 0;      // Of links, workers and transfers.
 

@@ -36,6 +36,9 @@ struct Options {
   // repair, which the usual faults are there to provoke. Turn it on after a change to an owner's
   // copies or to the roster. See journal/heirs.md.
   bool kept_pools = false;
+  // Adds the loss of a zone to the usual run. Off, since its fleets are larger and slower to run.
+  // Turn it on after a change to placement or repair. See journal/zones.md.
+  bool zones = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;
 };
@@ -108,12 +111,13 @@ class Campaign {
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
     const Format founded_in = options_.upgrade ? kOldestFormat : kNewestFormat;
-    Simulation simulation(seed, options_.verbose, options_.backups, founded_in,
-                          options_.kept_pools);
+    Simulation simulation(seed, options_.verbose, options_.backups, founded_in, options_.kept_pools,
+                          options_.zones);
     const World& world = play(simulation);
     std::string failure = world.failure();
     if (failure.empty() && seed % kReplayEvery == 0) {
-      Simulation replay(seed, false, options_.backups, founded_in, options_.kept_pools);
+      Simulation replay(seed, false, options_.backups, founded_in, options_.kept_pools,
+                        options_.zones);
       failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
@@ -148,6 +152,7 @@ int main(int argc, char** argv) {
   app.add_flag("--backups", options.backups,
                "Restore backups that can elect, in place of any fault");
   app.add_flag("--kept-pools", options.kept_pools, "Let the pools outlive their owners");
+  app.add_flag("--zones", options.zones, "Put the owners in zones, and lose one");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);

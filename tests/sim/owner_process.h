@@ -29,6 +29,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   OwnerProcess(Cluster& cluster, const std::string& name, std::string machine, uint64_t pool_bytes);
 
   const std::string& machine() const { return identity_.machine; }
+  const std::string& zone() const { return *identity_.zone; }
+  void set_zone(std::string zone) { identity_.zone = std::move(zone); }
   bool has_registered() const { return member_.incarnation != Incarnation{}; }
   // Zero unless it runs, registered in the history that the oracle knows.
   Incarnation incarnation() const {

@@ -49,7 +49,7 @@ bool counts_on_a_lost_disk(const std::vector<MasterProcess*>& members) {
 }  // namespace
 
 Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in,
-                       bool keeps_pools)
+                       bool keeps_pools, bool has_zones)
     : world_(seed),
       settings_(draw_settings(world_, is_for_backups)),
       oracle_(
@@ -68,7 +68,12 @@ Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format 
     found_masters(world_.chance(0.8) ? 3 : 5, founded_in);
     add_standbys();
   }
-  add_owners(settings_.replicas + 1 + world_.random.below(world_.chance(0.2) ? 6 : 2));
+  if (has_zones) {
+    cluster_.zones = 2 + world_.random.below(2);
+    add_owners(cluster_.zones * std::max<size_t>(settings_.replicas, 2));
+  } else {
+    add_owners(settings_.replicas + 1 + world_.random.below(world_.chance(0.2) ? 6 : 2));
+  }
   keys_ = {draw_keys(world_, 2 + world_.random.below(5)), draw_keys(world_, 20 * owners_.size())};
 }
 
@@ -93,6 +98,9 @@ const World& Simulation::run() {
     return missing.empty() ? what_is_unhealed() : missing;
   });
   end_late_drains();
+  if (cluster_.zones > 0 && settings_.replicas > 1) {
+    lose_a_zone();
+  }
   if (cluster_.keeps_pools && world_.chance(0.5)) {
     restart_with_pools();
   }
@@ -144,7 +152,7 @@ void Simulation::add_standbys() {
 }
 
 void Simulation::add_owners(size_t count) {
-  const size_t machines = world_.chance(0.3) ? count - 1 : count;
+  const size_t machines = cluster_.zones == 0 && world_.chance(0.3) ? count - 1 : count;
   // The other workers are soon all waiting for writes when a leader fails.
   const bool has_readers = world_.chance(0.5);
   for (size_t index = 0; index < count; ++index) {
@@ -160,6 +168,9 @@ OwnerProcess& Simulation::add_owner(size_t machine) {
       owners_.emplace_back(cluster_, "o" + std::to_string(owners_.size()), std::to_string(machine),
                            (192 + 64 * world_.random.below(3)) * kKiB);
   cluster_.owners.push_back(&owner);
+  if (cluster_.zones > 0) {
+    owner.set_zone("zone " + std::to_string(machine % cluster_.zones));
+  }
   owner.start();
   workers_.emplace_back(cluster_, owner, keys_);
   workers_.emplace_back(cluster_, owner, keys_);

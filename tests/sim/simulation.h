@@ -8,7 +8,8 @@ namespace poolkv::sim {
 class Simulation {
  public:
   // For backups, it has few founders, and nobody stands by.
-  Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in, bool keeps_pools);
+  Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in, bool keeps_pools,
+             bool has_zones);
 
   // The world then tells what happened.
   const World& run();
@@ -68,6 +69,11 @@ class Simulation {
   protocol::Awaited restart_with_losses();
   void require_no_leader_for(Duration span, const std::string& though);
   std::string what_has_no_leader() const;
+
+  // zones.cc
+  void lose_a_zone();
+  std::string what_shares_a_zone();
+  Duration p99_outside(const std::string& zone);
 
   // upgrade.cc
   void finish_upgrade();

@@ -164,7 +164,7 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Dir
                                .wants_arrivals = mean_pause_ && world_.chance(0.5),
                                .direct = direct};
   reading_ = {keys, direct, floors};
-  call(request, [=, this](const WorkerReply& reply) {
+  call(request, [=, this, began = world_.now()](const WorkerReply& reply) {
     if (const auto* arrived = std::get_if<protocol::Arrived>(&reply)) {
       for (const size_t index : arrived->positions) {
         world_.require((request.wants_arrivals || reading_.lent.contains(index)) && !is_probe(mode),
@@ -174,6 +174,7 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Dir
       return;
     }
     succeeded_ = true;
+    read_waits_.push_back(world_.now() - began);
     for (size_t index = 0; index < keys.size(); ++index) {
       const protocol::ReadResult& result = std::get<protocol::ReadDone>(reply).results.at(index);
       // The client would pass that on as a not-found.

@@ -28,6 +28,8 @@ class Worker {
   bool is_attached() const { return pool_ != nullptr; }
   // Whether the last call had a definite answer.
   bool succeeded() const { return succeeded_; }
+  // Of the reads that went to the owner, since the last call.
+  std::vector<Duration> take_read_waits() { return std::exchange(read_waits_, {}); }
 
   void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout,
             protocol::Direct direct = protocol::Direct::kNo);
@@ -86,6 +88,7 @@ class Worker {
   uint64_t owner_run_ = 0;
   OnReply on_reply_;
   bool succeeded_ = false;
+  std::vector<Duration> read_waits_;
   Reading reading_;    // The latest.
   Reading follow_up_;  // What it has matched, or what a loan has not brought.
   size_t views_ = 0;   // And lent links.
