@@ -8,7 +8,9 @@ namespace poolkv::sim {
 namespace {
 
 constexpr Duration kSpan = 10s;
-constexpr Duration kPauseOfReaders = 10ms;
+// Each host may ask each dead owner in vain once or twice. With fewer reads, that alone is a
+// hundredth.
+constexpr Duration kPauseOfReaders = 2ms;
 constexpr double kSavesPerRead = 0.2;
 constexpr int kMostSlowdown = 3;
 

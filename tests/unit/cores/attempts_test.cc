@@ -40,6 +40,15 @@ TEST(AttemptsTest, ASlowSourceIsTurnedToOnlyAfterAsLongAsItWouldTake) {
   EXPECT_EQ(attempts.hedge(), 15ms);
 }
 
+TEST(AttemptsTest, TheSecondSourceIsInAnotherZoneThanTheFirst) {
+  Attempts attempts;
+  for (const uint32_t source : {1, 2, 3, 4, 5}) {
+    attempts.add({Incarnation{source}}, /*is_relay=*/false, {}, protocol::ZoneId{1 + source / 4});
+  }
+  attempts.on_silence();
+  EXPECT_EQ(attempts.source().incarnation, Incarnation{4});
+}
+
 TEST(AttemptsTest, TwoSilentRelaysAreAskedAgainBeforeTheHolders) {
   EXPECT_EQ(course_of({3, 4, 1, 2}), "3:25 4:25 3:32 4:400 3:400 1:400 2:1000 ");
 }

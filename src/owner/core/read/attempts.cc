@@ -13,13 +13,17 @@ constexpr Duration kLeastPatience = 25ms;
 
 }  // namespace
 
-void Attempts::add(transfer::Peer source, bool is_relay, Duration delay) {
+void Attempts::add(transfer::Peer source, bool is_relay, Duration delay, protocol::ZoneId zone) {
   const auto is_same = [&](const Source& known) {
     return known.peer.incarnation == source.incarnation;
   };
-  if (std::ranges::none_of(sources_, is_same)) {
-    sources_.push_back({std::move(source), is_relay, delay});
+  if (std::ranges::any_of(sources_, is_same)) {
+    return;
   }
+  const bool is_second = sources_.size() > 1 && clash(sources_[0].zone, sources_[1].zone, {}) &&
+                         zone != sources_[0].zone;
+  sources_.insert(is_second ? sources_.begin() + 1 : sources_.end(),
+                  {std::move(source), is_relay, delay, zone});
 }
 
 std::optional<Duration> Attempts::hedge() const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/timing.h"
+#include "protocol/zones.h"
 #include "transfer/transport.h"
 
 namespace poolkv::owner {
@@ -32,8 +33,9 @@ inline constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 class Attempts {
  public:
   // In the order in which to try them. A relay is a source that is not a holder. `delay` is how
-  // much longer a slow one would take.
-  void add(transfer::Peer source, bool is_relay, Duration delay = {});
+  // much longer a slow one would take. If the first two share a zone, the next from elsewhere is
+  // second.
+  void add(transfer::Peer source, bool is_relay, Duration delay = {}, protocol::ZoneId zone = {});
 
   bool are_over() const { return sources_.empty(); }
   const transfer::Peer& source() const { return sources_.front().peer; }
@@ -54,6 +56,7 @@ class Attempts {
     transfer::Peer peer;
     bool is_relay = false;
     Duration delay{};
+    protocol::ZoneId zone{};
   };
 
   Duration wait() const;

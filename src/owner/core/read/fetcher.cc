@@ -134,7 +134,8 @@ Attempts Fetcher::plan(const Copy& copy) const {
       if (member != nullptr && owner != context_.self &&
           !(are_named && member->state == protocol::OwnerState::kSilent)) {
         attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner),
-                     fleet_.backlogs().delay(owner, copy.value.size, copy.value.size));
+                     fleet_.backlogs().delay(owner, copy.value.size, copy.value.size),
+                     zone_of(member->identity));
       }
     }
   };
