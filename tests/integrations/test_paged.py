@@ -195,6 +195,15 @@ def test_saves_that_queue_behind_a_silent_store_are_dropped_together(start, star
         assert rank.cache.save.call_count <= 3
 
 
+def test_a_save_that_has_no_credit_stages_nothing(start):
+    with mock.patch.object(BlockCache, "has_credit", return_value=False):
+        rank = start(0)
+    values = values_of(shuffled())
+    with mock.patch.object(lane.Lane, "gather") as gather:
+        assert rank.mover.save(values).result(PATIENCE) == values
+    gather.assert_not_called()
+
+
 def test_a_short_load_passes_a_long_one(short_batches, start):
     rank = start(0, threads=1)
     save(rank, pages := shuffled())
