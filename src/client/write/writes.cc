@@ -143,8 +143,10 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
     return;
   }
   // A save is shed as a whole, and only before it has begun.
-  if (std::exchange(patience_, {}) > 0s &&
-      rooms->front().why_none == protocol::WriteOutcome::kOverloaded) {
+  const auto is_shed = [](const Room& room) {
+    return room.why_none == protocol::WriteOutcome::kOverloaded;
+  };
+  if (std::exchange(patience_, {}) > 0s && std::ranges::all_of(*rooms, is_shed)) {
     for (const size_t index : std::exchange(waiting_, {})) {
       results_[index] = rooms->front().slot.error();
     }

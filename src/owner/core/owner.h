@@ -115,8 +115,8 @@ class Owner {
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_};
   ExistingValues existing_{context_, copies_, lookups_, verifier_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
-  Reservations reservations_{context_,     fleet_,  placer_, copies_,
-                             allocations_, credit_, twins_,  existing_};
+  Reservations reservations_{context_, fleet_, placer_,   copies_, allocations_,
+                             credit_,  twins_, existing_, writes_};
   Puts puts_{context_,      fleet_,  placer_, copies_, existing_,
              reservations_, credit_, writes_, auditor_};
   Deletes deletes_{context_, writes_};

@@ -187,6 +187,17 @@ TEST_F(Credit, APutCountsUntilItIsDecidedUnlessThatIsOverdue) {
   EXPECT_EQ(answer().value().outcome, WriteOutcome::kApplied);
 }
 
+TEST_F(Credit, ASaveThatItsMasterWouldShedTakesNoRoom) {
+  rig.set_full(true);
+  rig.start_put(kWanted);
+  rig.pass(2s);
+  const uint64_t before = passing(0);
+  protocol::Reserve request = save();
+  request.unless_saved->search_until = rig.now();
+  EXPECT_EQ(ask(request).value().outcome, WriteOutcome::kOverloaded);
+  EXPECT_EQ(passing(0), before);
+}
+
 TEST_F(Credit, OnePausedWorkersSlotsHoldBackOnlyItself) {
   for (int request = 0; request < 2; ++request) {
     rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 5s, {4 * kHalfCredit}},

@@ -38,8 +38,7 @@ void Reservations::await_credit(const std::shared_ptr<Request>& request) {
 
 void Reservations::refuse(Request& request) {
   const size_t count = request.message.sizes.size();
-  context_.counters.puts += count;
-  context_.counters.refused_puts += count;
+  count_refusals(count);
   request.reply.reservations.assign(
       count, {credit_.is_shut() ? WriteOutcome::kNoQuorum : WriteOutcome::kOverloaded});
   context_.host.reply(request.worker, request.reply);
@@ -85,10 +84,14 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
   for (size_t index = 0; index < sizes.size(); ++index) {
     Hold copy;
     protocol::Reservation& reservation = request->reply.reservations[index];
-    reservation.outcome =
-        is_there[index] ? WriteOutcome::kAlreadyThere : admit(account, sizes[index], copy);
     if (is_there[index]) {
+      reservation.outcome = WriteOutcome::kAlreadyThere;
       credit_.note_delivered(sizes[index]);
+    } else if (is_shed_by_master(*request, index)) {
+      reservation.outcome = WriteOutcome::kOverloaded;
+      count_refusals(1);
+    } else {
+      reservation.outcome = admit(account, sizes[index], copy);
     }
     if (!copy) {
       close_one(*request);
@@ -108,6 +111,17 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
   }
   probe_holders(bytes);
   close_one(*request);
+}
+
+// Its commit would be refused, after it had evicted values and been copied.
+bool Reservations::is_shed_by_master(const Request& request, size_t index) {
+  const std::vector<Digest>& keys = request.message.unless_saved->keys;
+  return index < keys.size() && writes_.is_overloaded(keys[index]);
+}
+
+void Reservations::count_refusals(size_t count) {
+  context_.counters.puts += count;
+  context_.counters.refused_puts += count;
 }
 
 // The answers come while the worker fills its slots.
@@ -164,8 +178,7 @@ void Reservations::on_room(Request& request, size_t index, const Copy* copy) {
   } else {
     take(request.worker, reservation.slot);
     reservation = {WriteOutcome::kPoolFull};
-    ++context_.counters.puts;
-    ++context_.counters.refused_puts;
+    count_refusals(1);
   }
   close_one(request);
 }

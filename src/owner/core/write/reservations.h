@@ -6,6 +6,7 @@
 #include "owner/core/copies/allocation_queue.h"
 #include "owner/core/write/existing_values.h"
 #include "owner/core/write/save_credit.h"
+#include "owner/core/write/shard_writes.h"
 #include "owner/core/write/twins.h"
 #include "owner/space/placement/placer.h"
 
@@ -23,7 +24,8 @@ class Reservations {
   };
 
   Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies,
-               AllocationQueue& room, SaveCredit& credit, Twins& twins, ExistingValues& existing)
+               AllocationQueue& room, SaveCredit& credit, Twins& twins, ExistingValues& existing,
+               ShardWrites& writes)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -31,7 +33,8 @@ class Reservations {
         allocations_(room),
         credit_(credit),
         twins_(twins),
-        existing_(existing) {}
+        existing_(existing),
+        writes_(writes) {}
 
   void reserve(WorkerId worker, const protocol::Reserve& message);
   // Ends the reservation. Empty if the worker has no such slot.
@@ -70,6 +73,8 @@ class Reservations {
   void refuse(Request& request);
   void sift(const std::shared_ptr<Request>& request);
   void find_room(const std::shared_ptr<Request>& request, const std::vector<bool>& is_there);
+  bool is_shed_by_master(const Request& request, size_t index);
+  void count_refusals(size_t count);
   void probe_holders(uint64_t bytes);
   uint64_t budget_charge(uint32_t size) const;
   protocol::WriteOutcome admit(Worker& worker, uint32_t size, Hold& copy);
@@ -85,6 +90,7 @@ class Reservations {
   SaveCredit& credit_;
   Twins& twins_;
   ExistingValues& existing_;
+  ShardWrites& writes_;
   std::map<WorkerId, Worker> workers_;
 };
 
