@@ -363,15 +363,18 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
 }
 
 void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided) {
+  const bool is_about_write = decided.id != WriteId{};  // Otherwise Saved is the whole answer.
   // From the record as it is now, not as the write left it: that makes it safe as a grant.
   if (const Record* record = state_.records().find(question.key)) {
     for (const Incarnation holder : named(record->holders)) {
-      if (question.tell_holders || holder == question.asker) {
+      if (holder == question.asker && !is_about_write) {
+        leases_.send_soon(holder, protocol::Saved{*record});
+      } else if (question.tell_holders || holder == question.asker) {
         leases_.send_lazily(holder, protocol::Saved{*record});
       }
     }
   }
-  if (decided.id != WriteId{}) {
+  if (is_about_write) {
     leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, reign_});
   }
 }
