@@ -5,7 +5,7 @@
 #include <string>
 
 #include "client/attach/attachment.h"
-#include "client/copy/copy_threads.h"
+#include "client/read/shared_checksums.h"
 
 namespace poolkv::client {
 
@@ -37,6 +37,7 @@ class Connection {
   void stop_tending(Tended& call);  // Once this returns, the thread has left it.
 
   CopyThreads& copy_threads() { return copy_threads_; }
+  SharedChecksums& checksums() { return checksums_; }
 
  private:
   Connection(std::string socket_path, EventFd event);
@@ -64,6 +65,7 @@ class Connection {
 
   std::thread thread_;
   CopyThreads copy_threads_;
+  SharedChecksums checksums_{copy_threads_};
 };
 
 }  // namespace poolkv::client

@@ -26,6 +26,25 @@ constexpr Duration kGraceAfterOthers = 500us;
 // So that a helper notices if its call is interrupted.
 constexpr Duration kLongestSleep = 5ms;
 
+// Has a socket wake its reader only for so many bytes, and not for each packet.
+class LowWaterMark {
+ public:
+  explicit LowWaterMark(const Fd& socket) : socket_(socket) {}
+  LowWaterMark(const LowWaterMark&) = delete;
+  ~LowWaterMark() { set(0); }
+
+  void set(size_t bytes) {
+    const auto mark = static_cast<int>(std::clamp<size_t>(bytes, 1, kMostChunkBytes));
+    if (std::exchange(mark_, mark) != mark) {
+      setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+    }
+  }
+
+ private:
+  const Fd& socket_;
+  int mark_ = 1;
+};
+
 }  // namespace
 
 // Puts one link's pieces in their places, and takes their checksums while they are in the cache.
@@ -40,10 +59,13 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
       if (into) {
         append_stretch(*into, piece.offset, piece.size, places_);
         ++open_;
+        left_ += piece.size;
       }
     }
   }
 
+  // The last bytes are better copied as they come.
+  bool is_near_end() const { return left_ < 2 * kMostChunkBytes; }
   bool is_done() const { return open_ == 0; }
   bool drops_some() const { return open_ < progress_.size(); }
 
@@ -63,6 +85,7 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
     Progress& progress = progress_[index_of(ask)];
     progress.checksum = crc32c(bytes, progress.checksum);
     progress.left -= bytes.size();
+    left_ -= bytes.size();
     if (progress.left > 0) {
       MutableByteSpan& place = places_[progress.place];
       place = place.subspan(bytes.size());
@@ -98,6 +121,7 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
   std::vector<Progress> progress_;
   Scatter places_;
   size_t open_ = 0;
+  uint64_t left_ = 0;
 };
 
 DirectRead::DirectRead(Attachment& owner, BorrowedLinks links)
@@ -131,6 +155,7 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
   Receiver receiver(*this, link);
   LinkOutcome outcome = receiver.drops_some() ? LinkOutcome::kUnfinished : LinkOutcome::kDrained;
   bool has_begun = false;
+  LowWaterMark low_water_mark(sockets_[link]);
   const Time began = Clock::now();  // A wait for this thread is not the holder's fault.
   while (!receiver.is_done()) {
     transfer::ReplyStream::Room room = replies.room(receiver);
@@ -154,7 +179,10 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
     if (count > 0) {
       returned.bytes += std::min(count, room.bytes_of_values());
       note_bytes(count, !std::exchange(has_begun, true));
-    } else if (!await_bytes(sockets_[link], due(lent, has_begun), permit)) {
+      continue;
+    }
+    low_water_mark.set(receiver.is_near_end() ? 0 : replies.rest_of_chunk());
+    if (!await_bytes(sockets_[link], due(lent, has_begun), permit)) {
       outcome = Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
       break;
     }

@@ -119,7 +119,7 @@ Finding* PrefixReader::await_next() {
 void PrefixReader::verify(Finding& finding) {
   const Time began = Clock::now();
   Deadline unhurried(Timeout::max());  // A block that is at hand is given however late it is.
-  const bool is_good = verify_views({&finding, 1}, connection_->copy_threads(), unhurried);
+  const bool is_good = verify_views({&finding, 1}, connection_->checksums(), unhurried);
   deadline_.stopwatch().note_copy(began);
   if (!is_good && !deadline_.pause()) {
     finding.error = damaged_copy_error();

@@ -8,29 +8,28 @@ bool needs_verifying(const Finding& finding) {
   return finding.view && !finding.is_verified && !Attachment::is_trusted(*finding.view);
 }
 
-bool verify_views(std::span<Finding> findings, CopyThreads& threads, Deadline& deadline) {
-  std::vector<Chunk> chunks;
-  std::vector<std::pair<Finding*, size_t>> ends_of_chunks;
+bool verify_views(std::span<Finding> findings, SharedChecksums& checksums, Deadline& deadline) {
+  std::vector<Finding*> unverified;
+  std::vector<ByteSpan> values;
   for (Finding& finding : findings) {
     if (needs_verifying(finding)) {
-      add_chunks(finding.view->bytes(), nullptr, chunks);
-      ends_of_chunks.emplace_back(&finding, chunks.size());
+      unverified.push_back(&finding);
+      values.push_back(finding.view->bytes());
     }
   }
-  if (chunks.empty()) {
+  if (values.empty()) {
     return true;
   }
   const Time began = Clock::now();
-  threads.copy(chunks, deadline);
+  const std::vector<std::optional<uint32_t>> taken = checksums.take(values, deadline);
   deadline.stopwatch().note_copy(began);
 
   bool are_good = true;
-  size_t first = 0;
-  for (const auto& [finding, end] : ends_of_chunks) {
-    const auto own = std::span(chunks).first(end).subspan(std::exchange(first, end));
-    if (!std::ranges::all_of(own, &Chunk::is_copied)) {
+  for (size_t next = 0; Finding * finding : unverified) {
+    const std::optional<uint32_t> checksum = taken[next++];
+    if (!checksum) {
       *finding = {.error = late_copy_error(ErrorCode::kRetry), .merely_late = true};
-    } else if (Attachment::verify(*finding->view, checksum_of(own))) {
+    } else if (Attachment::verify(*finding->view, *checksum)) {
       finding->is_verified = true;
     } else {
       *finding = {};

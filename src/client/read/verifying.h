@@ -10,6 +10,6 @@ bool needs_verifying(const Finding& finding);
 
 // Takes away the views that are bad, or for which there is no time. False if any was bad: its
 // owner has been told, and its finding is open again.
-bool verify_views(std::span<Finding> findings, CopyThreads& threads, Deadline& deadline);
+bool verify_views(std::span<Finding> findings, SharedChecksums& checksums, Deadline& deadline);
 
 }  // namespace poolkv::client

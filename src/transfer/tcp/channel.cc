@@ -226,6 +226,12 @@ Duration Channel::round_trip() const {
   return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
 }
 
+void Channel::set_corked(bool is_corked) {
+  if (std::exchange(is_corked_, is_corked) != is_corked) {
+    set_option(socket(), IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0);
+  }
+}
+
 void Channel::shut_down() {
   set_option(socket(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
   shutdown(socket(), SHUT_RDWR);

@@ -44,6 +44,8 @@ class Channel {
 
   bool is_ready(bool also_for_writing) const;
   Duration round_trip() const;
+  // While it is corked, only full packets leave.
+  void set_corked(bool is_corked);
   void set_priority(Urgency lane);
   // Ends the connection for whoever else has its socket, and whatever they have done to that.
   void shut_down();
@@ -68,6 +70,7 @@ class Channel {
   FrameMac outgoing_mac_;
   FrameMac incoming_mac_;
   bool encrypts_ = false;
+  bool is_corked_ = false;
   bool was_hung_up_ = false;
 };
 

@@ -189,12 +189,17 @@ void ServeLink::take_answers() {
   }
 }
 
+// `sendfile` ends each value with a packet of its own, unless the link is corked.
 Link::Next ServeLink::write_chunks() {
+  if (send_queue_.size() > 1) {
+    channel_->set_corked(true);
+  }
   for (size_t moved = 0; moved < kBytesPerTurn;) {
     if (chunk_ask_ == AskId{} && outbox_.empty()) {
       std::swap(outbox_, replies_);
       start_chunk();
       if (outbox_.empty()) {
+        channel_->set_corked(false);
         return Next::kAwaitInput;
       }
     }

@@ -3,7 +3,7 @@ target_include_directories(poolkv_client_harness PUBLIC ${PROJECT_SOURCE_DIR}/te
 target_link_libraries(poolkv_client_harness PUBLIC poolkv_client_static poolkv_owner_ipc)
 
 poolkv_test(client_test SOURCES calls_test.cc copies_test.cc lifetime_test.cc queue_test.cc
-            gateway_test.cc slots_test.cc stream_test.cc LIBRARIES poolkv_client_harness)
+            gateway_test.cc shared_checksums_test.cc slots_test.cc stream_test.cc LIBRARIES poolkv_client_harness)
 
 poolkv_test(checked_copy_test SOURCES checked_copy_test.cc LIBRARIES poolkv_client_harness)
 
