@@ -85,6 +85,23 @@ def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
         wait_until(is_holding(each, 0), "the deleted blocks are freed")
 
 
+def test_a_key_that_waits_holds_up_no_second_try_for_another(halted):
+    """Bug 226. The holder declines the first try, since its hint is stale."""
+    cluster, keys, stopped = halted
+    reader, writer, key = cluster.connect(0), cluster.connect(1), keys[0]
+    put_eventually(writer, key, b"old")
+    assert reader.match([key], timeout=PATIENCE) == 1
+    put_eventually(writer, key, b"new")
+    buffers = [bytearray(3), bytearray(3)]
+
+    async def read_and_cancel(queue) -> None:
+        call = queue.get_many_into([key, stopped], buffers, None)
+        await cancel_once(lambda: buffers[0] == b"new", call)
+
+    with reader.queue() as queue:
+        asyncio.run(read_and_cancel(queue))
+
+
 def test_a_cancelled_put_gives_its_room_back(halted):
     cluster, _, stopped = halted
     owner = cluster.owners[0]

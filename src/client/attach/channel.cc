@@ -22,7 +22,7 @@ Call::~Call() {
 }
 
 bool Call::is_answered() const {
-  return channel_->mailboxes_.is_answered(mailbox_);
+  return channel_ == nullptr || channel_->mailboxes_.is_answered(mailbox_);
 }
 
 std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {

@@ -20,17 +20,23 @@ constexpr size_t kBytesWorthAThread = kMiB;
 // those of other threads' copies.
 constexpr int kMostIdleRounds = 5;
 
-}  // namespace
-
 // What a loan has not brought is asked for once more, from another holder, and then through the
 // pool, which has the patience for sources that are slow or hot.
+constexpr std::array kWays{protocol::Direct::kIfCold, protocol::Direct::kAgain,
+                           protocol::Direct::kNo};
+
+}  // namespace
+
 std::vector<Finding> Copier::read(std::span<const size_t> indexes) {
-  using enum protocol::Direct;
+  return read_in_turn(indexes, kWays);
+}
+
+std::vector<Finding> Copier::read_in_turn(std::span<const size_t> indexes, Ways ways) {
   std::vector<Finding> findings(indexes.size());
   for (Finding& finding : findings) {
     finding.status = ReadStatus::kLent;
   }
-  for (const protocol::Direct direct : {kIfCold, kAgain, kNo}) {
+  for (; !ways.empty(); ways = ways.subspan(1)) {
     std::vector<size_t> open;
     for (size_t i = 0; i < indexes.size(); ++i) {
       if (findings[i].status == ReadStatus::kLent && !results_[indexes[i]] && indexes[i] < end_) {
@@ -40,19 +46,24 @@ std::vector<Finding> Copier::read(std::span<const size_t> indexes) {
     if (open.empty()) {
       break;
     }
-    for (size_t next = 0; Finding & finding : read(pick(indexes, open), direct)) {
+    for (size_t next = 0; Finding & finding : read_once(pick(indexes, open), ways)) {
       findings[open[next++]] = std::move(finding);
     }
   }
   return findings;
 }
 
-std::vector<Finding> Copier::read(std::span<const size_t> indexes, protocol::Direct direct) {
-  const ViewTaker taker{
-      .take = [&](std::span<Finding> found, Inquiry& inquiry) { take(found, indexes, inquiry); },
-      .options = {.wants_arrivals = is_worth_overlapping(indexes),
-                  .may_overdraw = idle_rounds_ > kMostIdleRounds,
-                  .direct = direct}};
+std::vector<Finding> Copier::read_once(std::span<const size_t> indexes, Ways ways) {
+  const auto take_and_mend = [&](std::span<Finding> found, Inquiry& inquiry) {
+    const std::vector<size_t> lacking = take(found, indexes, inquiry);
+    if (inquiry.awaits_answer()) {  // Another key may take all the time that is left.
+      read_in_turn(lacking, ways.subspan(1));
+    }
+  };
+  const ViewTaker taker{.take = take_and_mend,
+                        .options = {.wants_arrivals = is_worth_overlapping(indexes),
+                                    .may_overdraw = idle_rounds_ > kMostIdleRounds,
+                                    .direct = ways.front()}};
   return look_up(connection_, pick(keys_, indexes), want_, deadline_, taker);
 }
 
@@ -76,7 +87,8 @@ bool Copier::is_worth_overlapping(std::span<const size_t> indexes) const {
 }
 
 // All that is at hand goes together, so that the threads can share it.
-void Copier::take(std::span<Finding> findings, std::span<const size_t> indexes, Inquiry& inquiry) {
+std::vector<size_t> Copier::take(std::span<Finding> findings, std::span<const size_t> indexes,
+                                 Inquiry& inquiry) {
   std::vector<Source> sources;
   std::deque<DirectRead> reads;
   for (BorrowedLinks& links : inquiry.take_loans()) {
@@ -93,7 +105,7 @@ void Copier::take(std::span<Finding> findings, std::span<const size_t> indexes, 
     }
   }
   if (sources.empty()) {
-    return;
+    return {};
   }
   // Of two values that would overlap, the earlier gets the room.
   std::ranges::sort(sources, {}, &Source::index);
@@ -105,9 +117,14 @@ void Copier::take(std::span<Finding> findings, std::span<const size_t> indexes, 
     }
   }
   fill(reads, chunks);
+  std::vector<size_t> lacking;
   for (const Source* source : planned) {
     settle(*source, std::span(chunks).subspan(source->first_chunk, source->chunks));
+    if (!results_[source->index]) {
+      lacking.push_back(source->index);
+    }
   }
+  return lacking;
 }
 
 bool Copier::plan(Source& source, std::vector<Chunk>& chunks) {

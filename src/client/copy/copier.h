@@ -44,9 +44,14 @@ class Copier {
     size_t chunks = 0;
   };
 
-  std::vector<Finding> read(std::span<const size_t> indexes, protocol::Direct direct);
+  using Ways = std::span<const protocol::Direct>;
+
+  std::vector<Finding> read_in_turn(std::span<const size_t> indexes, Ways ways);
+  std::vector<Finding> read_once(std::span<const size_t> indexes, Ways ways);  // In the first.
   bool is_worth_overlapping(std::span<const size_t> indexes) const;
-  void take(std::span<Finding> findings, std::span<const size_t> indexes, Inquiry& inquiry);
+  // Returns the indexes of the values that their loans did not bring.
+  std::vector<size_t> take(std::span<Finding> findings, std::span<const size_t> indexes,
+                           Inquiry& inquiry);
   bool plan(Source& source, std::vector<Chunk>& chunks);  // False if it is of no use.
   void fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks);
   void settle(const Source& source, std::span<const Chunk> chunks);
