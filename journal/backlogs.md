@@ -1,0 +1,32 @@
+# Going around a slow owner
+
+**The problem.** With one link of twelve limited to two thirds of its demand, the other hosts' p99 went from 19 to 101 ms, and the status said "Healthy."
+Neither the choice of a source nor placement knew of load.
+
+## What to measure, and where
+
+| Option | Why not, or why |
+|---|---|
+| The bytes that wait in a source's sockets | Once all avoid a slow link its queue is empty, and yet a block of 256 KiB takes 14 ms on it. The readers would come back at once. Not built. |
+| The kernel's busy time or delivery rate for each socket | The first counts delayed acknowledgements, and neither sees a lack of cores. Not built. |
+| Each reader times its own sources | Each pays for finding out, and again for each later try. A reader that is slow itself blames all. A rough trial did this. |
+| **Readers time, and the source counts their votes** (`45e6072c`) | A few slow transfers tell everyone, and the owner's own saves keep the figure fresh while no reader comes. |
+
+The figure is the time for one more MiB, and not a count of bytes, so it covers a queue, a slow link and a busy host alike. Each peer has one vote, or a host
+that fills its own link with a long restore would make all its sources look slow. The time rides with the `Done`, and the figure with each reply, so neither wakes anyone.
+
+"Slow" is relative to the median owner. So when every node is overloaded nothing changes, and nobody is probed.
+
+An owner with much room is swamped by what it pulls in, which its readers do not see. So it times the saves that it pulls, in the same way, and gives the worse of the two figures.
+
+## Wrong guesses
+
+- *One threshold would do.* An avoided link has no queue, and short bursts pass its limiter, so its figure dipped from 50 to 10 ms. Readers came back three times in 20 s, and the p99 was
+  1.68 times calm's. An owner now stays slow until its figure has halved again.
+- *Suspicion can stay a tier of its own.* On busy cores a few loans in a hundred end as silent, and the quick holder would then lose its reads to the slow one. So both are now delays,
+  in one ranking for loans and for pulls (`source_delay.h`).
+
+## What was not replaced
+
+We had hoped to drop the ration of bytes in flight, the clog detector or a cap on readers. The ration protects a reader's own link, of which a source's backlog says nothing, and the detector judges one connection.
+The two caps could share one class if that on direct readers went by a window of time, but it would then admit more readers just when transfers are slow. So all three stay, and direct reads are still outside the ration.
