@@ -36,7 +36,7 @@ struct Context {
   protocol::FormatStatus format_status() const {
     return formats.status(groups.format(), fleet.facts(), owners);
   }
-  void publish(const protocol::Event& event) { events.publish(event); }
+  void publish(const protocol::Event& event) { events.publish({&event, 1}); }
 };
 
 }  // namespace poolkv::master

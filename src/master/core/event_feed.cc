@@ -8,17 +8,19 @@ constexpr size_t kKeptEvents = 65'536;
 
 }  // namespace
 
-void EventFeed::publish(const protocol::Event& event) {
+void EventFeed::publish(std::span<const protocol::Event> events) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [link, address] : subscribers_) {
-    address.send(event, Urgency::kLazy);
-  }
-  if (latest_.size() < kKeptEvents) {
-    latest_.push_back(event);
-  } else {
-    latest_[oldest_] = event;
-    oldest_ = (oldest_ + 1) % kKeptEvents;
-    __builtin_prefetch(&latest_[(oldest_ + 4) % kKeptEvents]);
+  for (const protocol::Event& event : events) {
+    for (const auto& [link, address] : subscribers_) {
+      address.send(event, Urgency::kLazy);
+    }
+    if (latest_.size() < kKeptEvents) {
+      latest_.push_back(event);
+    } else {
+      latest_[oldest_] = event;
+      oldest_ = (oldest_ + 1) % kKeptEvents;
+      __builtin_prefetch(&latest_[(oldest_ + 4) % kKeptEvents]);
+    }
   }
 }
 

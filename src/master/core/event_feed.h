@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "master/core/lanes/doorbell.h"
 
@@ -10,7 +11,7 @@ namespace poolkv::master {
 // that come back after a broken link. Any thread may call it.
 class EventFeed {
  public:
-  void publish(const protocol::Event& event);
+  void publish(std::span<const protocol::Event> events);
 
   void subscribe(const Address& address, const protocol::Subscribe& request);
   void unsubscribe(LinkId link);

@@ -30,8 +30,11 @@ class HoldingsTable {
     return found != sums_.end() ? *found->second : protocol::HoldingSums{};
   }
 
-  void prefetch(Incarnation owner, const Digest& key) const {
-    if (const auto found = sums_.find(owner); found != sums_.end()) {
+  void prefetch(Incarnation owner, const Digest& key, int step) const {
+    if (step == 0) {
+      sums_.prefetch(owner);
+    } else if (const auto found = step == 1 ? sums_.find(owner) : sums_.end();
+               found != sums_.end()) {
       __builtin_prefetch(&(*found->second)[protocol::bucket_of(key)], /*rw=*/1);
     }
   }

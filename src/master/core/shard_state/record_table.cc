@@ -100,9 +100,13 @@ MemoryRange RecordTable::to_prefetch(const Digest& key, int step) const {
 }
 
 void RecordTable::prefetch_for_change(const Digest& key, int step) const {
-  prefetch(to_prefetch(key, step));
-  const RecordPage& page = page_at(page_of(key));
   if (step == 0) {
+    __builtin_prefetch(&(*pages_)[page_of(key)]);
+    return;
+  }
+  prefetch(to_prefetch(key, step - 1));
+  const RecordPage& page = page_at(page_of(key));
+  if (step == 1) {
     __builtin_prefetch(&page.ghosts().tags[ghost_index(key)]);
     __builtin_prefetch(&page.ghosts().last_uses[ghost_index(key)]);
   } else if (!page.records().empty()) {

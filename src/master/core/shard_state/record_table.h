@@ -43,7 +43,8 @@ class RecordTable {
   static constexpr int kPrefetchSteps = 2;
   static constexpr size_t kPrefetchKeys = 16;
   MemoryRange to_prefetch(const Digest& key, int step) const;
-  // With what a change touches besides.
+  // With what a change touches besides, and the page's address first.
+  static constexpr int kChangePrefetchSteps = kPrefetchSteps + 1;
   void prefetch_for_change(const Digest& key, int step) const;
 
   void remember_evicted(const Digest& key, protocol::LastUse last_use);

@@ -12,6 +12,21 @@ using protocol::named;
 using protocol::Record;
 using protocol::WriteOutcome;
 
+namespace {
+
+// GCC drops the calls of a function that does nothing but prefetch.
+[[gnu::always_inline]] inline void prefetch_tombstone(const auto& stripes, const Digest& key,
+                                                      int step) {
+  const auto& tombstones = stripes[stripe_of(key)];
+  if (step == 0) {
+    __builtin_prefetch(&tombstones);
+  } else if (step == 1) {
+    tombstones.prefetch(key);
+  }
+}
+
+}  // namespace
+
 Stripes ShardState::stripes_changed_by(std::span<const ShardCommand> commands) const {
   Stripes stripes;
   size_t puts = 0;
@@ -41,41 +56,38 @@ Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
   return effect;
 }
 
+// Each step reads only what the one before has fetched.
 void ShardState::prefetch(const ShardCommand& command, int step) const {
   const Digest* key = key_of(command);
   if (key == nullptr) {
     return;
   }
-  if (step < RecordTable::kPrefetchSteps) {
+  if (step < RecordTable::kChangePrefetchSteps) {
     records_.prefetch_for_change(*key, step);
   }
   if (const auto* put = std::get_if<protocol::Put>(&command)) {
     dedup_.prefetch(put->value.id.writer, step);
-    if (step == 0) {
-      prefetch_copies(*key, put->holders);
-    }
-  } else if (step == 0) {
-    last_tombstones_[stripe_of(*key)].prefetch(*key);
-  } else if (const Record* record = step + 1 == kPrefetchSteps ? records_.find(*key) : nullptr) {
-    prefetch_copies(*key, record->holders);
+    prefetch_copies(*key, put->holders, step);
+  } else if (step < RecordTable::kChangePrefetchSteps) {
+    prefetch_tombstone(last_tombstones_, *key, step);
+  } else if (const Record* record = records_.find(*key)) {
+    prefetch_copies(*key, record->holders, step - RecordTable::kChangePrefetchSteps);
   }
 }
 
 void ShardState::prefetch_for_reading(const Digest& key, int step) const {
   poolkv::prefetch(records_.to_prefetch(key, step));
-  const auto& tombstones = last_tombstones_[stripe_of(key)];
-  if (step == 0) {
-    __builtin_prefetch(&tombstones);
-  } else {
-    tombstones.prefetch(key);
-  }
+  prefetch_tombstone(last_tombstones_, key, step);
 }
 
-void ShardState::prefetch_copies(const Digest& key, const protocol::Holders& holders) const {
+void ShardState::prefetch_copies(const Digest& key, const protocol::Holders& holders,
+                                 int step) const {
   for (const Incarnation holder : named(holders)) {
-    copies_.prefetch(holder);
-    roster_.prefetch(holder);
-    holdings_.prefetch(holder, key);
+    if (step == 0) {
+      copies_.prefetch(holder);
+      roster_.prefetch(holder);
+    }
+    holdings_.prefetch(holder, key, step);
   }
 }
 

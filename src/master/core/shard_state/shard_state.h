@@ -70,7 +70,7 @@ class ShardState {
   // If they are the next to be applied.
   Stripes stripes_changed_by(std::span<const ShardCommand> commands) const;
   Effect apply(LogIndex index, const ShardCommand& command);
-  static constexpr int kPrefetchSteps = RecordTable::kPrefetchSteps + 1;
+  static constexpr int kPrefetchSteps = RecordTable::kChangePrefetchSteps + 2;
   void prefetch(const ShardCommand& command, int step) const;
   void prefetch_for_reading(const Digest& key, int step) const;  // With its tombstone.
 
@@ -115,7 +115,7 @@ class ShardState {
   void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
   void add_tombstone(const Tombstone& tombstone);
-  void prefetch_copies(const Digest& key, const protocol::Holders& holders) const;
+  void prefetch_copies(const Digest& key, const protocol::Holders& holders, int step) const;
   void count_copies(const protocol::Record& record, int change);
 
   RecordTable records_;

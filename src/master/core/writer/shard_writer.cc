@@ -116,11 +116,17 @@ void ShardWriter::apply_named() {
   for (const ShardCommand& command : std::exchange(named_, {})) {
     const Effect effect = state_.apply(entry_.index, command);
     if (effect.event) {
-      publish_event(effect);
+      unpublished_.push_back(event_of(effect));
     }
     if (leader_) {
       leader_->on_applied(entry_.index, effect, now_);
     }
+  }
+  // Together, since all writers share the feed's lock, and every eviction is an event.
+  if (!unpublished_.empty()) {
+    events_.store(state_.events(), std::memory_order_release);
+    context_.events.publish(unpublished_);
+    unpublished_.clear();
   }
   if (unnamed_.empty()) {
     end_entry();
@@ -252,8 +258,7 @@ void ShardWriter::swap_state(ShardState& state) {
   events_ = state_.events();
 }
 
-void ShardWriter::publish_event(const Effect& effect) {
-  events_.store(state_.events(), std::memory_order_release);
+protocol::Event ShardWriter::event_of(const Effect& effect) const {
   protocol::Event event{id_, entry_.index, state_.events(), *effect.event, {}, effect.asker};
   if (effect.key) {
     event.value = (effect.ended ? *effect.ended : *state_.records().find(*effect.key)).value;
@@ -261,7 +266,7 @@ void ShardWriter::publish_event(const Effect& effect) {
   if (effect.asker != Incarnation{}) {
     event.owner = context_.fleet.identity_of(effect.asker).value_or(protocol::OwnerIdentity()).name;
   }
-  context_.publish(event);
+  return event;
 }
 
 void ShardWriter::make_report() {

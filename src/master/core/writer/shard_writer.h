@@ -61,7 +61,7 @@ class ShardWriter {
   void enter(Lanes::End& end);
   void prefetch(std::span<const Errand> errands) const;
   void answer_quorum_questions();
-  void publish_event(const Effect& effect);
+  protocol::Event event_of(const Effect& effect) const;
   void make_report();
 
   const GroupId id_;
@@ -79,6 +79,7 @@ class ShardWriter {
   std::vector<Backlog::Note> notes_;
   std::deque<Backlog::Job> jobs_;
   Backlog::Committed entry_;
+  std::vector<protocol::Event> unpublished_;
   std::vector<ShardCommand> commands_;  // Of that entry.
   std::span<const ShardCommand> named_;
   std::span<const ShardCommand> unnamed_;
