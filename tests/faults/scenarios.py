@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from faults import relief
 from faults.direct import await_direct_reads
 from faults.inject import disk_faults as disk
+from faults.inject import kept_pools, procedures, slips, upgrades, wrecks
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
-from faults.inject import procedures, slips, upgrades, wrecks
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
@@ -151,6 +151,21 @@ def owner_storm(rig: Rig, seconds: float):
     faults += [process.kill_worker, process.stop_worker, process.kill_leader]
     faults += [network.isolate_owner, network.cut_owner_from_leader, network.flip_bytes]
     storm(rig, seconds, [*faults, network.reset_connections])
+
+
+def keep_pools(rig: Rig, seconds: float) -> None:
+    for _ in rounds(rig, seconds):
+        for fault in kept_pools.FAULTS:
+            strike_alone(rig, fault)
+        with rig.inject(kept_pools.crash_all_owners), rig.inject(disk.roll_back_disk):
+            rig.pause(0.5, 1)
+
+
+def kept_storm(rig: Rig, seconds: float) -> None:
+    faults = [process.kill_leader, process.kill_majority, process.stop_owner, process.stop_worker]
+    faults += [process.fill_pools, process.terminate_owner, process.remove_living_owner]
+    faults += [network.isolate_owner, network.split, disk.roll_back_disk, disk.cut_all_power]
+    storm(rig, seconds, kept_pools.FAULTS * 2 + faults)
 
 
 def membership(rig: Rig, seconds: float):
@@ -522,6 +537,8 @@ BOTH_CLIENTS = tuple(
     for workload, pause in (("roomy", 0.01), ("engine", 0.2))
     for released in (False, True)
 )
+KEPT = Shape(owners=4, pool="48MiB", keepers=True)
+KEPT_CREWS = (Crew(threads=2), Crew("hasty", threads=1), Crew(threads=1, released=True))
 HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
 WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
 WRECKS += [wrecks.damage_most_disks]
@@ -562,6 +579,8 @@ SCENARIOS = {
     "large-storm": Scenario(
         owner_storm, Shape(pool="192MiB"), (Crew("large", threads=1, pause=0.05), Crew(threads=2))
     ),
+    "kept-pools": Scenario(keep_pools, KEPT, KEPT_CREWS),
+    "kept-storm": Scenario(kept_storm, KEPT, KEPT_CREWS),
     "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
     "zones": Scenario(zones, Shape(owners=7, zones=3), (Crew("roomy", threads=2, pause=0.01),)),

@@ -6,6 +6,7 @@ import mmap
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -32,6 +33,7 @@ class Shape:
     encrypt_data: bool = False
     spread_from: int = 0  # With fewer owners, one master leads all shards.
     released: bool = False  # The daemons begin as those of the last release.
+    keepers: bool = False  # Without them, each end of an owner is that of its pool.
 
 
 class Master(Daemon):
@@ -46,21 +48,26 @@ class Owner(Daemon):
     machine: str
     zone: str = ""
     socket: str
+    keeper: Process  # Started only if the shape has keepers.
     out_of_service = False  # The operator has taken it out, so the status need not miss it.
 
     def start(self):
         super().start()
         self.out_of_service = False
 
-    def spoil(self, value: bytes):
-        """Flips a bit in this value's bytes, as bad memory or a stray write would."""
+    def files_named(self, name: str) -> Iterator[Path]:
         for path in Path(f"/proc/{self._child.pid}/fd").iterdir():
             with contextlib.suppress(FileNotFoundError):
-                if "poolkv-pool" in str(path.readlink()):
-                    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
-                        if (start := pool.find(value)) >= 0:
-                            pool[start + len(value) // 2] ^= 1
-                            return
+                if name in str(path.readlink()):
+                    yield path
+
+    def spoil(self, value: bytes):
+        """Flips a bit in this value's bytes, as bad memory or a stray write would."""
+        for path in self.files_named("poolkv-pool"):
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
+                if (start := pool.find(value)) >= 0:
+                    pool[start + len(value) // 2] ^= 1
+                    return
         raise Stuck(f"the pool of {self.name} lacks a value that it is said to hold")
 
 
@@ -91,6 +98,10 @@ class Cluster:
     def daemons(self) -> list[Daemon]:
         return self.masters + self.owners
 
+    @property
+    def keepers(self) -> list[Process]:
+        return [owner.keeper for owner in self.owners if self.shape.keepers]
+
     def start(self):
         self.make_credentials(self.credentials.name)
         if self.shape.relayed:
@@ -98,8 +109,8 @@ class Cluster:
                 self.network.relay([*self._addresses.values()])
         for master in self.masters:
             self.format(master)
-        for daemon in self.daemons:
-            daemon.start()
+        for process in self.keepers + self.daemons:
+            process.start()
         self.await_health()
 
     def make_credentials(self, name: str) -> Path:
@@ -180,7 +191,7 @@ class Cluster:
         """It gives no order, whatever the status advises. A fleet that needs one fails the run."""
 
         def complaint():
-            for process in self.daemons + self.workers:
+            for process in self.daemons + self.workers + self.keepers:
                 process.check_alive()
             unready = [daemon.name for daemon in self.daemons if daemon.page("/readyz") is None]
             return f"{unready} not ready" if unready else self.tool.ailment()
@@ -207,7 +218,7 @@ class Cluster:
             worker.kill()
 
     def kill(self):
-        for process in self.workers + self.daemons + self._spares:
+        for process in self.workers + self.daemons + self._spares + self.keepers:
             process.kill()
 
     def _common_flags(self, role: str) -> list[str]:
@@ -235,6 +246,8 @@ class Cluster:
         address, http = self.network.new_address(host), self.network.new_address(host)
         owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket
+        keeping = [self.programs / "poolkv-keeper", "--socket", f"{socket}.keeper"]
+        owner.keeper = Process(f"{host}-keeper", keeping, self._record)
         return owner
 
 

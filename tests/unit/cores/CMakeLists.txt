@@ -4,10 +4,11 @@ target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES allegiance_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
   audits_test.cc chain_probes_test.cc departure_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
-  fenced_sources_test.cc founding_test.cc hearsay_test.cc lanes_test.cc suspect_disks_test.cc
+  fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc lanes_test.cc suspect_disks_test.cc
   cores_test.cc
   credit_test.cc backlog_test.cc repairs_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
+poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(link_warmer_test SOURCES link_warmer_test.cc LIBRARIES poolkv_owner_core)
 
@@ -47,6 +48,10 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests Audits.OnlyEnded* AuditsInDoubt.*)
   list(APPEND safeguards spare-named-stripes read-notices-first time-posted-revocations)
   list(APPEND tests LanesTest.ANamedStripe* LanesTest.NoRenewalPasses* LanesTest.ARevocationOutwaits*)
+  list(APPEND safeguards clear-ended-rows outlast-old-index outlast-old-transfers
+                         keep-old-reservations)
+  list(APPEND tests InheritanceTest.AnEndedValue* InheritanceTest.*OldIndex*
+                    InheritanceTest.*Receiver* InheritanceTest.*Reservation*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

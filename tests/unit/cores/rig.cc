@@ -20,16 +20,29 @@ void check_slot(SlotId slot) {
   POOLKV_CHECK(raw(slot) < pool::slot_limit(Rig::kPoolBytes));
 }
 
+owner::CopyTable table_in(Bytes& memory) {
+  static uint64_t last_id = 0;
+  if (memory.empty()) {
+    return {};
+  }
+  const Result<owner::CopyTable> kept = owner::CopyTable::open(memory);
+  return kept ? *kept : owner::CopyTable::create(memory, Rig::kPoolBytes, ++last_id);
+}
+
 }  // namespace
 
 // An owner, and environment that check whatever the real ones would use as an offset.
 struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
-  Node(Rig& rig, size_t host)
+  Node(Rig& rig, size_t host, const Remnants& remnants)
       : rig(rig),
         link{host + 1},
         core({std::to_string(host), std::to_string(host), "address", kPoolBytes},
              secret_of(host + 100 * rig.ended_.size()), owner::Allegiance({"m0"}),
-             {*this, *this, *this}, host) {}
+             {*this, *this, *this, table_in(rig.tables_.at(host)), remnants.workers,
+              remnants.hits_end, remnants.transfers_end},
+             host) {
+    core.set_pool_kept(!rig.tables_[host].empty());
+  }
 
   void later(std::function<void()> event) {
     rig.under_way_.emplace_back([this, event = std::move(event)] {
@@ -262,7 +275,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig(size_t owners, Duration age)
+Rig::Rig(size_t owners, Duration age, bool has_keepers)
     : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
@@ -272,6 +285,8 @@ Rig::Rig(size_t owners, Duration age)
     machines_.back()->lead(Term{2}, founding.group == kRootGroup ? now_ : now_ - age);
   }
   nodes_.resize(owners);
+  const uint64_t table_bytes = owner::CopyTable::bytes_for(pool::slot_limit(kPoolBytes));
+  tables_.assign(owners, Bytes(has_keepers ? table_bytes : 0));
   for (size_t host = 0; host < owners; ++host) {
     start(host);
   }
@@ -281,14 +296,19 @@ Rig::Rig(size_t owners, Duration age)
 
 Rig::~Rig() = default;
 
-void Rig::start(size_t host) {
-  nodes_.at(host) = std::make_unique<Node>(*this, host);
+void Rig::start(size_t host, const Remnants& remnants) {
+  nodes_.at(host) = std::make_unique<Node>(*this, host, remnants);
   frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host),
                         kNewestFormat);
   owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, kNewestFormat, now_);
 }
 
 void Rig::restart(size_t host) {
+  POOLKV_CHECK(tables_.at(host).empty());
+  restart(host, {});
+}
+
+void Rig::restart(size_t host, const Remnants& remnants) {
   Node& old = *nodes_.at(host);
   old.has_ended = true;
   while (!old.askers.empty()) {
@@ -299,11 +319,16 @@ void Rig::restart(size_t host) {
   }
   frontend().on_link_down(old.link);
   ended_.push_back(std::move(nodes_[host]));
-  start(host);
+  start(host, remnants);
   // A daemon lets no worker or peer in before then.
   while (nodes_[host]->self == Incarnation{}) {
     pass(kStep);
   }
+}
+
+std::vector<owner::CopyTable::Entry> Rig::rows(size_t host) const {
+  Bytes memory = tables_.at(host);
+  return owner::CopyTable::open(memory)->found();
 }
 
 size_t Rig::host_of(Incarnation owner) const {

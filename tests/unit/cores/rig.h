@@ -22,8 +22,15 @@ class Rig : private master::Host, private consensus::Groups {
 
   static protocol::RunSecret secret_of(size_t host) { return {host + 1, 7}; }
 
+  // Who may still use a kept pool.
+  struct Remnants {
+    std::vector<WorkerId> workers;
+    Time hits_end;
+    Time transfers_end;
+  };
+
   // It returns once it has served a first value. Its shards have been led for `age` at the start.
-  explicit Rig(size_t owners = kOwners, Duration age = 2s);
+  explicit Rig(size_t owners = kOwners, Duration age = 2s, bool has_keepers = false);
   ~Rig() override;
 
   Time now() const { return now_; }
@@ -53,6 +60,9 @@ class Rig : private master::Host, private consensus::Groups {
   void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }
   void hold_next_pull() { holds_next_pull_ = true; }  // It is for the test to end.
   void restart(size_t host);                          // As a new incarnation, with an empty pool.
+  // With keepers only: as an heir, and the table as one would find it now.
+  void restart(size_t host, const Remnants& remnants);
+  std::vector<owner::CopyTable::Entry> rows(size_t host) const;
   uint64_t pulls() const { return pulls_.size(); }
   const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
@@ -77,7 +87,7 @@ class Rig : private master::Host, private consensus::Groups {
  private:
   struct Node;
 
-  void start(size_t host);
+  void start(size_t host, const Remnants& remnants = {});
   void settle();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
@@ -136,6 +146,7 @@ class Rig : private master::Host, private consensus::Groups {
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;
   LogIndex last_index_{1};
+  std::vector<Bytes> tables_;  // Empty ones without keepers.
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Node>> ended_;  // What is under way may still name them.
 };
