@@ -10,21 +10,22 @@ Inheritance::Inheritance(Context& context, Copies& copies) : context_(context) {
     return;
   }
   std::vector<Hold> restored = copies.restore(entries);
+  kept_.reserve(entries.size());
   for (size_t index = 0; index < entries.size(); ++index) {
     guard(restored[index], entries[index].row);
-    if (!restored[index]->ended) {
-      kept_.push_back(restored[index]);
+    if (entries[index].row.value != WriteId{}) {
+      kept_.push_back(std::move(restored[index]));
     }
   }
   context.table.forget_found();
-  if (enforced(Safeguard::kOutlastOldIndex)) {
-    shown_ = std::move(restored);
-  }
   hits_end_ = context.alarms.set(context.former_hits_end, [this] { shown_ = {}; });
   transfers_end_ = context.alarms.set(context.former_transfers_end, [this] { sent_.clear(); });
 }
 
 void Inheritance::guard(const Hold& copy, const Row& row) {
+  if (context_.former_hits_end != Time{} && enforced(Safeguard::kOutlastOldIndex)) {
+    shown_.push_back(copy);
+  }
   if (row.is_being_sent && enforced(Safeguard::kOutlastOldTransfers)) {
     sent_.emplace_back(copy, context_.table);
   }

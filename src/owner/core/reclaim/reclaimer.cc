@@ -1,5 +1,7 @@
 #include "owner/core/reclaim/reclaimer.h"
 
+#include <map>
+
 #include "base/check.h"
 #include "base/sabotage.h"
 
@@ -21,6 +23,7 @@ Reclaimer::Reclaimer(Context& context, MasterLinks& links, const Fleet& fleet, C
       copies_(copies),
       scrubber_(scrubber),
       claims_(context, links) {
+  line_.reserve(kept.size());
   for (const Hold& copy : kept) {
     line_.push_back({copy, Offer(copy), copy->pinned});
   }
@@ -80,13 +83,19 @@ void Reclaimer::begin() {
     unchecked_ = 0;
   }
   // Shard by shard, so that claims fill their batches.
-  const auto rank = [&](const Kept& kept) {
-    return std::tuple(kept.is_urgent, context_.shard_of(kept.copy->value.key), kept.copy->slot);
-  };
-  std::ranges::sort(line_, {}, rank);
+  // Workers wait meanwhile, and a sort would visit each copy many times.
+  std::map<std::pair<bool, GroupId>, std::vector<std::pair<Digest, Kept>>> ranks;
+  for (Kept& kept : line_) {
+    const Digest key = kept.copy->value.key;
+    ranks[{kept.is_urgent, context_.shard_of(key)}].emplace_back(key, std::move(kept));
+  }
   places_.reserve(line_.size());
-  for (size_t place = 0; place < line_.size(); ++place) {
-    places_[line_[place].copy->value.key] = place;
+  line_.clear();
+  for (auto& [rank, copies] : ranks) {
+    for (auto& [key, kept] : copies) {
+      places_[key] = line_.size();
+      line_.push_back(std::move(kept));
+    }
   }
 }
 
