@@ -10,6 +10,9 @@ namespace {
 // answer on any link is never far off. Renewals alone do not come near it.
 constexpr size_t kCrowd = 48;
 
+// An answer from another thread, as to a check-in, does not wait for the end of a long round.
+constexpr Duration kLongestUnflushed = 20ms;
+
 // For want of a core, or behind its own work. Owners take a few seconds to report it.
 constexpr Duration kLatePoll = 150ms;
 constexpr Duration kLatenessLasts = 5s;
@@ -27,6 +30,9 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
   link.has_spoken = true;
   if (last_read_ != id) {
     end_visit(now);
+    if (now >= due_flushed_ + kLongestUnflushed) {
+      flush_due(now);
+    }
     last_read_ = id;
     shedder_.begin_visit(link.last_lap, links_.size(), now);
   }
@@ -68,11 +74,7 @@ Time Frontend::poll(Time now) {
     end_lazy_turn();
   }
   shared_.wake_link_threads();
-  std::ranges::sort(due_);  // Some came in a hash table's order.
-  for (const LinkId id : due_) {
-    flush(id);
-  }
-  due_.clear();
+  flush_due(now);
   next_poll_ = links_.empty() ? Time::max() : lazy_turn_.next();
   return std::min(next_poll_, reader_.next_hand_over());
 }
@@ -139,6 +141,15 @@ void Frontend::end_lazy_turn() {
   for (const auto& [id, link] : links_) {
     link.client.queue.end_lazy_turn(is_crowded_);
   }
+}
+
+void Frontend::flush_due(Time now) {
+  std::ranges::sort(due_);  // Some came in a hash table's order.
+  for (const LinkId id : due_) {
+    flush(id);
+  }
+  due_.clear();
+  due_flushed_ = now;
 }
 
 void Frontend::flush(LinkId link) {

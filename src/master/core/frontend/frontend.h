@@ -44,6 +44,7 @@ class Frontend {
   void serve_admitted(Link& link, Time now);
   void end_visit(Time now);
   void end_lazy_turn();
+  void flush_due(Time now);
   void flush(LinkId link);
 
   Shared& shared_;
@@ -55,6 +56,7 @@ class Frontend {
                         // as one.
   LoadShedder shedder_;
   Ticker lazy_turn_{20ms};
+  Time due_flushed_;
   Time next_poll_ = Time::max();
   std::atomic<Time> late_until_;
   bool is_crowded_ = false;

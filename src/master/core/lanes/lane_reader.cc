@@ -278,7 +278,7 @@ std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session&
                                                     Percent admitted_saves) {
   Lane& lane = *visit.lane;
   const auto& renew = std::get<protocol::Renew>(request.body);
-  if (renew.term != session.term || lane.view.outlook->roster().find(request.owner) == nullptr) {
+  if (renew.term != session.term || !lane.view.outlook->has(request.owner)) {
     return std::nullopt;
   }
   session.expires = lane.latest + with_drift(protocol::kServingLease);

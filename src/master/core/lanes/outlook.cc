@@ -1,5 +1,7 @@
 #include "master/core/lanes/outlook.h"
 
+#include <functional>
+
 namespace poolkv::master {
 
 Outlook::Outlook(Term term, Roster roster, std::vector<Incarnation> overdue)
@@ -11,12 +13,13 @@ Outlook::Outlook(Term term, Roster roster, std::vector<Incarnation> overdue)
   }
 }
 
-// False only says that the roster must be asked.
+bool Outlook::is_well(Incarnation owner) const {
+  const uint64_t age = uint64_t{raw(roster_.newest)} - raw(owner);
+  return age < is_well_.size() && is_well_[age];
+}
+
 bool Outlook::are_all_well(const protocol::Holders& holders) const {
-  const auto is_well = [&](Incarnation holder) {
-    const uint64_t age = uint64_t{raw(roster_.newest)} - raw(holder);
-    return age < is_well_.size() && is_well_[age];
-  };
+  const auto is_well = std::bind_front(&Outlook::is_well, this);
   return holders.front() != Incarnation{} && std::ranges::all_of(protocol::named(holders), is_well);
 }
 

@@ -18,6 +18,7 @@ class Outlook {
   const Roster& roster() const { return roster_; }
   const std::vector<Incarnation>& overdue() const { return overdue_; }  // Sorted.
 
+  bool has(Incarnation owner) const { return is_well(owner) || roster_.find(owner) != nullptr; }
   bool is_lost(const protocol::Record& record) const {
     return !are_all_well(record.holders) && roster_.is_lost(record.holders);
   }
@@ -26,6 +27,8 @@ class Outlook {
                         std::optional<protocol::Sources> sources) const;
 
  private:
+  // False only says that the roster must be asked.
+  bool is_well(Incarnation owner) const;
   bool are_all_well(const protocol::Holders& holders) const;
 
   Term term_;
