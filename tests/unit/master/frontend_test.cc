@@ -90,6 +90,18 @@ TEST_F(LoadShedderTest, NeitherSleepNorAStallIsLoad) {
   }
 }
 
+TEST(LoadShedder, AThreadThatKeepsLosingItsCoreCutsItsLapShortInTime) {
+  LoadShedder shedder;
+  uint64_t last_lap = 0;
+  const Time start{1s};
+  Time now = start;
+  shedder.begin_visit(last_lap, 1, now);
+  while (shedder.admits_reads()) {
+    shedder.begin_frame(now += 3 * LoadShedder::kLongestFrame);
+  }
+  EXPECT_LT(now - start, 3 * LoadShedder::kLongestLap / 2);
+}
+
 TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {
   LoadShedder shedder;
   uint64_t last_lap = 0;

@@ -46,7 +46,10 @@ void LoadShedder::begin_frame(Time now, size_t bytes) {
 
 void LoadShedder::end_round(Time now) {
   const Time began = std::exchange(frame_began_, std::nullopt).value_or(now);
-  const Duration frame = std::clamp<Duration>(now - began, 0s, longest_frame_);
+  Duration frame = std::clamp<Duration>(now - began, 0s, std::max(longest_frame_, kLongestLap));
+  if (frame > longest_frame_ && !std::exchange(has_stalled_, true)) {
+    frame = longest_frame_;
+  }
   length_ += frame;
   if (const int reads = std::exchange(reads_in_frame_, 0); reads >= kReadsThatShowTheirCost) {
     std::shift_right(last_read_costs_.begin(), last_read_costs_.end(), 1);
@@ -59,6 +62,7 @@ void LoadShedder::end_lap() {
   overrun_ = std::clamp<Duration>(overrun_ + length_ - kLongestLap, 0s, kMostOverrun);
   last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
   visits_ = 0;
+  has_stalled_ = false;
   std::array lengths = last_lengths_;
   std::ranges::sort(lengths);
   const auto [shortest, median, longest] = lengths;
