@@ -24,7 +24,7 @@ spec:
       containers:
         - name: keeper
           {{- include "poolkv.container" . | nindent 10 }}
-          command: [poolkv-keeper, --socket=/run/poolkv/owner.sock.keeper, --linger=10min]
+          command: [poolkv-keeper, --socket=/run/poolkv/owner.sock.keeper, --linger=10m]
           resources:
             requests: {cpu: 10m, memory: 32Mi}  # The pool is its owner's to ask for.
           volumeMounts:
