@@ -149,6 +149,7 @@ class PoolCommand final : public Command {
     flags.add_size("--pool", &pool_bytes_, "Of the one owner");
     flags.add_size("--block-size", &block_bytes_, "Of each value");
     flags.add("--fill", &fill_, "The share of the pool that they take");
+    flags.add("--only-restarts", &only_restarts_, "Measure nothing else of a filled pool");
     flags.add("--no-huge-pages", &no_huge_pages_, "As on a host that offers none");
   }
 
@@ -183,6 +184,9 @@ class PoolCommand final : public Command {
         return took.error();
       }
       report_.set(std::string("seconds.") + name, in_seconds(*took));
+      if (step == Step::kFill && only_restarts_) {
+        return measure_restarts(cluster, crew);
+      }
     }
     report_memory(owner.pid, crew.first_pid());
 
@@ -242,6 +246,7 @@ class PoolCommand final : public Command {
   uint64_t pool_bytes_ = 4 * kGiB;
   uint64_t block_bytes_ = kMiB;
   double fill_ = 0.9;
+  bool only_restarts_ = false;
   // Gains nothing: the first read of a MiB took 48 µs instead of 8. Off, as it is for owners. Turn
   // it on to see a host that has no huge pages. See journal/pool-memory.md.
   bool no_huge_pages_ = false;

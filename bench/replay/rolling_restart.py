@@ -67,8 +67,8 @@ def main() -> int:
     parser.add_argument("--owners", type=int, default=8)
     parser.add_argument("--pool-mib", type=int, default=1024)
     parser.add_argument("--load", type=float, default=5)
-    parser.add_argument("--calm", type=float, default=30, help="seconds before the first restart")
-    parser.add_argument("--turn", type=float, default=2.5, help="seconds for each owner")
+    parser.add_argument("--calm", type=float, default=18, help="seconds before the first restart")
+    parser.add_argument("--turn", type=float, default=2, help="seconds for each owner")
     parser.add_argument("--no-keepers", action="store_true", help="so that each restart drains")
     options, more_flags = parser.parse_known_args()
     tool = options.bin / "poolkv"
