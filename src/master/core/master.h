@@ -101,8 +101,6 @@ class Master : public consensus::Application {
   std::string ignored_order_;
   Ticker shard_ticks_{20ms};
   Ticker reach_reports_{100ms};
-  GroupId last_proposer_{};
-  Time small_rounds_until_;
   Time last_round_;
   Time last_entry_;
   Time earliest_round_;

@@ -39,13 +39,13 @@ class Proposals {
   }
 
   // Returns how many entries it has proposed.
-  size_t flush(Time now, bool may_propose = true) {
+  size_t flush(Time now) {
     const std::lock_guard lock(mutex_);
     if (fittings_.due(now)) {
       fit_window(now);
     }
     size_t proposed = 0;
-    while (may_propose && !entries_.empty() && unapplied_bytes_ < window_bytes_ &&
+    while (!entries_.empty() && unapplied_bytes_ < window_bytes_ &&
            groups_.propose(group_, entries_.front().bytes)) {
       unapplied_bytes_ += entries_.front().bytes.size();
       entries_.pop_front();
@@ -58,7 +58,6 @@ class Proposals {
     return proposed;
   }
 
-  bool is_lease_short(Time now) const { return groups_.sure_until(group_) < now + kShortLease; }
   bool is_overloaded() const { return is_overloaded_; }
   bool empty() const {
     const std::lock_guard lock(mutex_);
@@ -86,7 +85,7 @@ class Proposals {
   // Heartbeats travel behind the entries, and lookups stop when the lease that they bring runs out.
   // So when that gets short, commands wait here and not on the way to the followers.
   void fit_window(Time now) {
-    if (is_lease_short(now)) {
+    if (groups_.sure_until(group_) < now + kShortLease) {
       window_bytes_ = std::max(window_bytes_ / 2, kEntryBytes);
     } else if (!entries_.empty()) {
       window_bytes_ = std::min(window_bytes_ + largest_window_ / 16, largest_window_);

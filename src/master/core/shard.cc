@@ -51,11 +51,7 @@ void Shard::poll(Round& round, Time now) {
   if (!tenure_) {
     return;
   }
-  if (tenure_->poll(round.proposers < round.most_proposers, now) > 0) {
-    ++round.proposers;
-    round.last_proposer = id_;
-  }
-  round.is_any_lease_short |= tenure_->proposals().is_lease_short(now);
+  round.proposers += tenure_->poll(now) > 0 ? 1 : 0;
   const bool is_waiting = writer_.is_waiting();
   if (is_waiting && reminders_.due(now)) {
     call_writer();

@@ -7,10 +7,7 @@ namespace poolkv::master {
 
 // What came of giving each of a master's leaders a turn.
 struct Round {
-  size_t most_proposers = SIZE_MAX;
   size_t proposers = 0;
-  GroupId last_proposer{};
-  bool is_any_lease_short = false;
   bool is_unfinished = false;  // Some leader waits for consensus to make headway.
 };
 

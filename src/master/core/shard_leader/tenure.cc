@@ -19,14 +19,14 @@ Tenure::Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>
   sure_until_ = context.groups.sure_until(shard);
 }
 
-size_t Tenure::poll(bool may_propose, Time now) {
+size_t Tenure::poll(Time now) {
   // Every link thread has it in its cache, so it is not written for nothing.
   if (const Time sure_until = context_.groups.sure_until(shard_);
       sure_until != sure_until_.load()) {
     sure_until_ = sure_until;
   }
   follow_roster(now);
-  return proposals_.flush(now, may_propose);
+  return proposals_.flush(now);
 }
 
 void Tenure::follow_roster(Time now) {

@@ -19,7 +19,7 @@ class Tenure {
   Proposals<ShardCommand>& proposals() { return proposals_; }
 
   // For the consensus thread. Returns how many entries it has proposed.
-  size_t poll(bool may_propose, Time now);
+  size_t poll(Time now);
 
  private:
   void follow_roster(Time now);
