@@ -99,7 +99,7 @@ TEST(LoadShedder, AThreadThatKeepsLosingItsCoreCutsItsLapShortInTime) {
   while (shedder.admits_reads()) {
     shedder.begin_frame(now += 3 * LoadShedder::kLongestFrame);
   }
-  EXPECT_LT(now - start, 3 * LoadShedder::kLongestLap / 2);
+  EXPECT_LT(now - start, 2 * LoadShedder::kLongestLap);
 }
 
 TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {

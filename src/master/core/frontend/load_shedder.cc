@@ -24,6 +24,8 @@ constexpr Duration kMostOverrun = 125ms;
 // In a frame with fewer, the frame itself costs more than they do.
 constexpr int kReadsThatShowTheirCost = 16;
 
+constexpr int kStallsByChance = 2;  // In one lap.
+
 static_assert(kNoSavesFrom < kAllReadsUpTo && kAllReadsUpTo < LoadShedder::kLongestLap);
 
 }  // namespace
@@ -47,7 +49,7 @@ void LoadShedder::begin_frame(Time now, size_t bytes) {
 void LoadShedder::end_round(Time now) {
   const Time began = std::exchange(frame_began_, std::nullopt).value_or(now);
   Duration frame = std::clamp<Duration>(now - began, 0s, std::max(longest_frame_, kLongestLap));
-  if (frame > longest_frame_ && !std::exchange(has_stalled_, true)) {
+  if (frame > longest_frame_ && stalls_++ < kStallsByChance) {
     frame = longest_frame_;
   }
   length_ += frame;
@@ -62,7 +64,7 @@ void LoadShedder::end_lap() {
   overrun_ = std::clamp<Duration>(overrun_ + length_ - kLongestLap, 0s, kMostOverrun);
   last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
   visits_ = 0;
-  has_stalled_ = false;
+  stalls_ = 0;
   std::array lengths = last_lengths_;
   std::ranges::sort(lengths);
   const auto [shortest, median, longest] = lengths;

@@ -18,7 +18,7 @@ class LoadShedder {
   // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.
   static constexpr Duration kLongestLap = 250ms;
   // Any more for a frame, or for each KiB of a large one, is a stall and not work, so shedding
-  // would not cure it. But a thread that stalls again in the same lap is short of cores.
+  // would not cure it. But a thread that keeps stalling in one lap is short of cores.
   static constexpr Duration kLongestFrame = 25ms;
 
   // The thread turns to one of its `links`. `last_lap` is kept for each, and starts at zero.
@@ -40,9 +40,9 @@ class LoadShedder {
   Duration read_cost() const { return std::ranges::min(last_read_costs_); }
 
   uint64_t lap_ = 1;
-  size_t visits_ = 0;         // In this lap.
-  bool has_stalled_ = false;  // In this lap.
-  Duration length_{};         // Of this lap, up to the current frame.
+  size_t visits_ = 0;  // In this lap.
+  int stalls_ = 0;     // In this lap.
+  Duration length_{};  // Of this lap, up to the current frame.
   std::optional<Time> frame_began_;
   Duration longest_frame_{};
   int reads_in_frame_ = 0;
