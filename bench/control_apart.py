@@ -13,6 +13,7 @@ import os
 import signal
 import statistics
 import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -31,11 +32,13 @@ def run_master(options: argparse.Namespace, flags: list[str]) -> None:
     echo = [f"{options.programs}/poolkv-bench", "echo", "--listen", listen, "--dir", options.dir]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     children = [subprocess.Popen(command) for command in (master, echo)]
+    status = 0
     with contextlib.suppress(KeyboardInterrupt):
-        children[0].wait()
+        status = children[0].wait()
     for child in children:
         child.kill()
         child.wait()
+    sys.exit(status)
 
 
 def run_owners(options: argparse.Namespace, flags: list[str]) -> None:

@@ -53,6 +53,7 @@ def test_masters_and_owners_run_apart_and_are_summed_up(tmp_path: Path) -> None:
     load = ["--owners=8", "--threads=1", "--keys=1000", "--load=0.1", "--duration=1"]
     reports = [tmp_path / f"{index}.json" for index in range(2)]
     own = ["--host=127.0.0.1", f"--dir={tmp_path}/disk", "--shards=4"]
+    own += [f"--http=127.0.0.1:{free_port()}"]
     with subprocess.Popen([*script, "master", "0", *fleet, *own]) as master:
         try:
             for index, report in enumerate(reports):
