@@ -2,6 +2,8 @@
 
 #include "base/checksum.h"
 
+#include "base/trial.h"
+
 namespace poolkv::transfer {
 namespace {
 
@@ -230,7 +232,7 @@ void PullLink::take_abandoned() {
 }
 
 Link::Next PullLink::read_replies() {
-  for (size_t moved = 0; moved < kBytesPerTurn;) {
+  for (size_t moved = 0; moved < kBytesPerTurn * (lane() == Urgency::kSave ? TRY("TURN", 1) : 1);) {
     ReplyStream::Room room = replies_->room(*this);
     const auto count = channel_->read(room.parts());
     if (!count) {
