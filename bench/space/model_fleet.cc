@@ -5,8 +5,6 @@
 #include "bench/workload/draw.h"
 #include "protocol/timing.h"
 
-#include "base/trial.h"
-
 namespace poolkv::bench {
 namespace {
 
@@ -247,13 +245,6 @@ void ModelFleet::choose_holders(Put& put) {
   for (size_t index = 0; put.holders.size() < replicas_; ++index) {
     if (index == save.run_holders.size()) {
       save.run_holders.push_back(raw(*writer.placer().choose(live_, is_allowed)));
-      const uint32_t holder = save.run_holders.back(), from = save.writer;
-      if (TRY("TELL", 0)) {
-        owners_[holder].placer().on_answer(Incarnation{from}, writer.space().room(agenda_.now()));
-      }
-      agenda_.after(3ms, [=, this] {
-        owners_[from].placer().on_answer(Incarnation{holder}, owners_[holder].space().room(agenda_.now()));
-      });
     }
     put.holders.push_back(save.run_holders[index]);
   }

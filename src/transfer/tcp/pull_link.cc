@@ -2,8 +2,6 @@
 
 #include "base/checksum.h"
 
-#include "base/trial.h"
-
 namespace poolkv::transfer {
 namespace {
 
@@ -232,7 +230,7 @@ void PullLink::take_abandoned() {
 }
 
 Link::Next PullLink::read_replies() {
-  for (size_t moved = 0; moved < kBytesPerTurn * (lane() == Urgency::kSave ? TRY("TURN", 1) : 1);) {
+  for (size_t moved = 0; moved < kBytesPerTurn;) {
     ReplyStream::Room room = replies_->room(*this);
     const auto count = channel_->read(room.parts());
     if (!count) {

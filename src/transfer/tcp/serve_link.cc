@@ -1,10 +1,5 @@
 #include "transfer/tcp/serve_link.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <netinet/tcp.h>
-#include <netinet/in.h>
-#include "base/trial.h"
-
 namespace poolkv::transfer {
 namespace {
 
@@ -196,14 +191,10 @@ void ServeLink::take_answers() {
 
 // `sendfile` ends each value with a packet of its own, unless the link is corked.
 Link::Next ServeLink::write_chunks() {
-  const bool corks = TRY("CORK", 0) && lane() == Urgency::kSave && send_queue_.size() > 1;
-  const auto cork = [&](int on) { if (corks) setsockopt(channel_->socket(), IPPROTO_TCP, TCP_CORK, &on, sizeof on); };
-  cork(1);
-  const absl::Cleanup uncork = [&] { cork(0); };
   if (send_queue_.size() > 1) {
     channel_->set_corked(true);
   }
-  for (size_t moved = 0; moved < kBytesPerTurn * (lane() == Urgency::kSave ? TRY("TURN", 1) : 1);) {
+  for (size_t moved = 0; moved < kBytesPerTurn;) {
     if (chunk_ask_ == AskId{} && outbox_.empty()) {
       std::swap(outbox_, replies_);
       start_chunk();

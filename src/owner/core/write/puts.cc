@@ -2,8 +2,6 @@
 
 #include "base/sabotage.h"
 
-#include "base/trial.h"
-
 namespace poolkv::owner {
 
 using protocol::WriteOutcome;
@@ -187,9 +185,6 @@ void Puts::join(Run& run, Put& put) {
   }
   while (needs_more() && ask_another(put)) {
     const Incarnation holder = put.targets.back().owner;
-    if (TRY("TELL", 0)) {
-      fleet_.post(holder, protocol::Probe{context_.self, true, copies_.space().room(context_.now), {}, context_.transport.backlog()});
-    }
     std::erase_if(run.holders, [&](const auto& earlier) { return earlier.first == holder; });
     if (!fleet_.is_doubtful(holder)) {
       run.holders.emplace_back(holder, drawback(put, holder));
