@@ -4,8 +4,11 @@ Its keys here name no weights, which only a benchmark may do.
 """
 
 import select
+from unittest import mock
 
-from harness import MIB, PATIENCE, wait_until, worker
+import poolkv
+from harness import MIB, PATIENCE, Cluster, wait_until, worker
+from poolkv.integrations import _cache
 from poolkv.integrations.lmcache import PoolKVConnector
 
 
@@ -88,3 +91,27 @@ FORKING = """
 def test_a_backend_goes_on_in_both_sides_of_a_fork(cluster):
     with worker(FORKING, cluster.owners[0].socket) as process:
         assert process.stdout.read().split() == ["[[True]]"] * 3
+
+
+class LateStore:
+    """Finds two keys in most of the time that it is given, by a clock of its own."""
+
+    now = 0.0
+
+    def monotonic(self) -> float:
+        return self.now
+
+    def match(self, keys: list[bytes], timeout: float, exact: bool) -> int:
+        self.now += 0.9 * timeout
+        if timeout < 1:
+            raise poolkv.Retry("too late")
+        return min(2, len(keys))
+
+
+def test_a_match_that_was_cut_short_is_not_taken_for_a_miss(cluster: Cluster) -> None:
+    cache, store = _cache.BlockCache(cluster.owners[0].socket), LateStore()
+    with mock.patch.object(_cache, "time", store), mock.patch.object(cache, "_client", store):
+        assert cache.match([b""] * 7, _cache.Patience(2)) == 7
+        deadline = _cache.Deadline(2)
+        assert cache.match([b""] * 7, deadline) == 2
+        assert deadline.was_in_vain
