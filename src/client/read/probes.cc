@@ -5,10 +5,9 @@
 namespace poolkv::client {
 namespace {
 
-// Those behind the end of a prefix are asked for in vain, so it begins with few, and adds one for
-// each that was taken.
-constexpr size_t kFewestBatchesUnderWay = 2;
-constexpr size_t kMostBatchesUnderWay = 6;
+// Enough to cover a round trip, and within what an owner has under way for all its workers. Those
+// behind the end of a prefix are asked for in vain, but spare the save that follows its lookups.
+constexpr size_t kBatchesUnderWay = 6;
 
 struct ProbedBatch {
   Keys keys;
@@ -25,9 +24,9 @@ void for_each_probe(Connection& connection, Keys keys, Want want, Deadline& dead
     const std::optional<Inquiry>& last = batches.back().inquiry;
     return last && !last->owner().channel().is_crowded();
   };
-  for (size_t most = kFewestBatchesUnderWay; !keys.empty() || !batches.empty();
-       most = std::min(most + 1, kMostBatchesUnderWay)) {
-    while (!keys.empty() && batches.size() < most && (batches.empty() || may_go_ahead())) {
+  while (!keys.empty() || !batches.empty()) {
+    while (!keys.empty() && batches.size() < kBatchesUnderWay &&
+           (batches.empty() || may_go_ahead())) {
       ProbedBatch& batch = batches.emplace_back(batch_at(keys, 0));
       keys = keys.subspan(batch.keys.size());
       if (Result<AttachmentGuard> owner = connection.acquire(deadline)) {

@@ -39,16 +39,17 @@ class Lookups::ChainAsker final : public ChainProbes::Asker,
     if (std::holds_alternative<protocol::Absent>(answer)) {
       lookups_.misses_.add(keys_[position], lookups_.context_.now);
       conclude(position, sent, {});
-    } else if (present == nullptr || present->value.key != keys_[position]) {
-      ask_singly(position, sent);
-    } else if (Hold copy = lookups_.copies_.find(present->value.id);
-               (copy && copy->whole) ||
-               !protocol::names(present->holders, lookups_.context_.self)) {
-      const protocol::Found found = found_of(*present);
-      conclude(position, sent, {.found = &found, .copy = std::move(copy)});
-    } else {
-      ask_singly(position, sent);  // Only a record of this epoch shows that the copy is missing.
+      return;
     }
+    Hold copy = present != nullptr ? lookups_.copies_.find(present->value.id) : Hold{};
+    // Only a record of this epoch shows that a copy is missing here.
+    if (present == nullptr || present->value.key != keys_[position] ||
+        (protocol::names(present->holders, lookups_.context_.self) && !(copy && copy->whole))) {
+      ask_singly(position, sent);
+      return;
+    }
+    const protocol::Found found = found_of(*present);
+    conclude(position, sent, {.found = &found, .copy = std::move(copy)});
   }
 
   void on_refused(size_t position, const ChainProbes::Sent& sent) override {
