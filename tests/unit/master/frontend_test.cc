@@ -44,7 +44,7 @@ class LoadShedderTest : public testing::Test {
 
 TEST_F(LoadShedderTest, ShedsSavesByDegreesAndAllOfThemBeforeAnyRead) {
   EXPECT_EQ(saves_after_laps_of(40ms), kAll);
-  EXPECT_EQ(saves_after_laps_of(75ms), 50);
+  EXPECT_EQ(saves_after_laps_of(115ms), 50);
   EXPECT_EQ(saves_after_laps_of(200ms), 0);
 }
 

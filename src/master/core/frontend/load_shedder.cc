@@ -11,8 +11,8 @@ namespace {
 
 // A longer lap finds more in each socket and answers it with one frame, so a thread gets more done
 // as it falls behind. Saves are shed only where that gain has run out, and then by degrees.
-constexpr Duration kAllSavesUpTo = 50ms;
-constexpr Duration kNoSavesFrom = 100ms;
+constexpr Duration kAllSavesUpTo = 90ms;
+constexpr Duration kNoSavesFrom = 140ms;
 
 // Whoever comes first may use this much of a lap. The links have equal shares of the rest.
 constexpr Duration kAllReadsUpTo = 150ms;
