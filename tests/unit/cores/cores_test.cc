@@ -7,12 +7,12 @@
 namespace poolkv {
 namespace {
 
-constexpr uint32_t kBlock = Rig::kPoolBytes / 64;
+constexpr uint32_t kValueBytes = Rig::kPoolBytes / 64;
 
 TEST(Allocations, OneWaitsThreeSecondsAtMostForEvictionsThatDoNotCome) {
   Rig rig;
   for (uint64_t number = 0; number < 128; ++number) {
-    rig.commit(rig.reserve({2, number}, kBlock).value());
+    rig.commit(rig.reserve({2, number}, kValueBytes).value());
     rig.pass(10ms);
   }
   rig.set_full(true);
@@ -152,7 +152,7 @@ TEST(Scrub, KeepsToItsRate) {
   Rig rig;
   rig.owner(1).set_scrub_rate(kRate);
   for (uint64_t key = 1; key <= 16; ++key) {
-    const auto reserved = rig.reserve({key, key}, kBlock);
+    const auto reserved = rig.reserve({key, key}, kValueBytes);
     ASSERT_TRUE(reserved) << key;
     rig.commit(*reserved);
     rig.pass(1ms);  // Or its reply would be taken for that of the next reservation.
@@ -167,7 +167,7 @@ TEST(Hits, AreCollectedBeforeAnyRoomIsTaken) {
   Rig rig;
   rig.hits(0).push_back(SlotId{0});
   const Time before_any_chore = rig.now() + 1us;
-  rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 1s, {kBlock}},
+  rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 1s, {kValueBytes}},
                           before_any_chore);
   EXPECT_EQ(rig.owner(0).report(rig.now()).local_hits, 1);
 }
