@@ -223,6 +223,17 @@ TEST_F(Credit, AHolderThatIsStillPullingGetsNoRival) {
   EXPECT_EQ(rig.pulls(), pulls);
 }
 
+TEST_F(Credit, AHolderThatIsSlowToPullGetsNoNewPuts) {
+  put_slowly(4);
+  const Incarnation slow = rig.pull_log().back().reader;
+  rig.pass(300ms);
+  for (uint64_t key = 1; key <= 20; ++key) {
+    rig.commit(rig.reserve({7, key}, kBlock).value());
+    rig.pass(1us);
+    EXPECT_NE(rig.pull_log().back().reader, slow);
+  }
+}
+
 class EqualKeys : public Credit {
  protected:
   EqualKeys() {

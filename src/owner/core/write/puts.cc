@@ -348,7 +348,9 @@ void Puts::remind(Put& put) {
       is_flowing = true;
     } else {
       target.standing = Standing::kSlow;
-      fleet_.suspect(target.owner);
+    }
+    if (put.waited > kFirstPatience) {
+      fleet_.suspect(target.owner);  // The full link may be its own, so new puts go elsewhere.
     }
     send_store(put, target.owner);
   }
