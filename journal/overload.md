@@ -1,5 +1,7 @@
 # Writes wait outside the pool
 
+[One credit for saves](credit.md) has since taken the place of the window that is told of here.
+
 **The problem.** The first quiet run of `chat` (8 owners of 1 GiB, 24 workers each, 32 cores) was
 healthy at load 10, with a p99 of 12 ms. At load 20 it did not slow down: it collapsed. Byte hits
 fell to 2%, the median restore took 5 s, half of the cores were idle, and values filled 10% of the
