@@ -106,6 +106,7 @@ void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup,
   protocol::QuorumAnswer abstention{.id = lookup.id, .master = shared_.self};
   Lane* lane = visit(lookup.shard, now).lane;
   if (lane == nullptr) {
+    refused_reads_ += is_admitted ? 0 : 1;
     client.queue.send(std::move(abstention));
   } else if (!is_admitted || is_full(*lane)) {
     ++refused_reads_;
