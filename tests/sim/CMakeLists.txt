@@ -35,7 +35,8 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  foreach(safeguard check-before-reclaim await-heirs await-last-claim void-before-resigning)
+  foreach(safeguard check-before-reclaim await-heirs await-last-claim void-before-resigning
+                    outlast-old-index keep-old-reservations)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --kept-pools --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

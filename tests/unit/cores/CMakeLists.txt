@@ -4,7 +4,7 @@ target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES allegiance_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
   audits_test.cc chain_probes_test.cc departure_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
-  fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc lanes_test.cc suspect_disks_test.cc
+  fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   cores_test.cc
   credit_test.cc backlog_test.cc repairs_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 

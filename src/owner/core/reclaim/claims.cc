@@ -24,6 +24,19 @@ void Claims::add(const protocol::Claim& claim, bool is_urgent) {
   queued.push_back(claim);
 }
 
+void Claims::hurry(const Digest& key) {
+  if (turns_.empty()) {
+    return;
+  }
+  std::deque<protocol::Claim>& queued = shards_[state_.shard_of(key)].queued;
+  if (const auto found = std::ranges::find(queued, key, &protocol::Claim::key);
+      found != queued.end()) {
+    const protocol::Claim claim = *found;
+    queued.erase(found);
+    add(claim, /*is_urgent=*/true);
+  }
+}
+
 bool Claims::on_answer(GroupId id, WriteId value) {
   const auto shard = shards_.find(id);
   return shard != shards_.end() && shard->second.sent.erase(value) > 0;

@@ -17,6 +17,7 @@ class Claims {
   Claims(const LocalState& state, MasterLinks& links) : state_(state), links_(links) {}
 
   void add(const protocol::Claim& claim, bool is_urgent);
+  void hurry(const Digest& key);  // If its claim is yet to be sent.
   // The shard has said Saved, Released or Revoke. True if that answers a claim.
   bool on_answer(GroupId id, WriteId value);
   void on_cut_off(GroupId id);

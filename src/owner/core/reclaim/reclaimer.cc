@@ -31,7 +31,9 @@ Reclaimer::Reclaimer(Context& context, MasterLinks& links, const Fleet& fleet, C
 }
 
 void Reclaimer::on_wanted(const Digest& key) {
-  if (wanted_.size() < kMostWanted && places_.contains(key)) {
+  if (!places_.contains(key)) {
+    claims_.hurry(key);
+  } else if (wanted_.size() < kMostWanted) {
     wanted_.push_back(key);
   }
 }
