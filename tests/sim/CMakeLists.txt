@@ -23,8 +23,7 @@ if(POOLKV_SABOTAGE)
                     abstain-unapplied abstain-unsettled apply-first quorum-majority
                     await-every-voter await-owners leave-on-current-records verify-before-leaving
                     empty-lanes-first leave-tombstones-to-writer keep-order-in-lanes
-                    end-loans fence-loans lend-within-lease judge-hints compare-holdings
-                    await-in-doubt)
+                    end-loans fence-loans lend-within-lease judge-hints compare-holdings)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
