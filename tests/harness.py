@@ -137,7 +137,7 @@ def _state_of(pid: int) -> str:
 
 
 @contextmanager
-def _paused(pid: int) -> Iterator[None]:
+def process_paused(pid: int) -> Iterator[None]:
     os.kill(pid, signal.SIGSTOP)
     try:
         wait_until(lambda: _state_of(pid) == "T", f"process {pid} is stopped")
@@ -249,7 +249,7 @@ class Node:
         return argv
 
     def paused(self) -> AbstractContextManager[None]:
-        return _paused(self.pid)
+        return process_paused(self.pid)
 
 
 def metric(owner: Node, name: str) -> float:
@@ -262,12 +262,12 @@ def address_of(buffer) -> int:
     return np.frombuffer(buffer, np.uint8).ctypes.data
 
 
-def pool_files(owner: Node) -> list[Path]:
+def pool_files(owner: Node, name: str = "poolkv-pool") -> list[Path]:
     """Each once, though the owner has it open for its keeper too."""
     by_inode = {}
     for path in Path(f"/proc/{owner.pid}/fd").iterdir():
         with suppress(FileNotFoundError):
-            if "poolkv-pool" in os.readlink(path):
+            if name in os.readlink(path):
                 by_inode[path.stat().st_ino] = path
     return list(by_inode.values())
 
@@ -302,7 +302,7 @@ class Events:
     """A running `poolkv events`. Calling it gives those so far."""
 
     def __init__(self, pid: int, output: Path) -> None:
-        self.paused = lambda: _paused(pid)
+        self.paused = lambda: process_paused(pid)
         self._output = output
 
     def __call__(self) -> list[dict]:

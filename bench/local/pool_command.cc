@@ -94,10 +94,10 @@ class Crew {
       }
       client_ = *std::move(client);
     } else if (step == Step::kPutAgain) {
-      result = put(blocks_ + worker);
+      result = put(new_block(worker));
     } else if (step == Step::kGetAndPut) {
       result = touch(blocks_ - 1 - entropy() % (blocks_ / 2), /*verify=*/true, /*is_there=*/true);
-      result = result ? put(blocks_ + worker) : result;
+      result = result ? put(new_block(worker)) : result;
     } else if (step == Step::kFill) {
       for (uint64_t block = worker; result && block < blocks_; block += progress_.size()) {
         result = put(block);
@@ -108,6 +108,11 @@ class Crew {
       }
     }
     return result;
+  }
+
+  // After a crash, to replace a value would wait for the old index's lease.
+  uint64_t new_block(uint32_t worker) const {
+    return blocks_ + progress_[worker].steps_done * progress_.size() + worker;
   }
 
   Result<> put(uint64_t block) {

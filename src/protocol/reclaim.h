@@ -26,6 +26,8 @@ struct KeptPool {
   bool is_restarting = false;  // The member has announced a restart, and counts as silent.
   // The fenced incarnations whose copies the member may yet reclaim, oldest first.
   std::vector<Incarnation> awaited;
+  // The latest `id` that was not zero. A new keeper has the pool before the root can hear of it.
+  PoolId last_id{};
 };
 
 struct Claim {

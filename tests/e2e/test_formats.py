@@ -9,8 +9,8 @@ from harness import BIN, ROOT, output_of
 from released import RELEASED_BIN
 
 FORMATS = re.findall(r"^  k(\d+) = ", (ROOT / "src/base/format.h").read_text(), re.MULTILINE)
-# A template's parameter, and what never leaves its process.
-NOT_IN_A_FORMAT = {"T", "RaftOutput"}
+# A template's parameter, what never leaves its process, and a kept pool's own layout.
+NOT_IN_A_FORMAT = {"T", "RaftOutput", "PoolNote", "WorkerNote"}
 
 
 def recorded(number: str) -> list[str]:

@@ -4,11 +4,11 @@ import os
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
 from harness import (
+    BIN,
     KIB,
     MIB,
     Cluster,
@@ -16,13 +16,15 @@ from harness import (
     complaint,
     metric,
     payload,
+    pool_files,
+    process_paused,
     put_eventually,
     read,
     running,
     spoil,
     wait_until,
 )
-from released import RELEASED_PYTHON
+from released import RELEASED_BIN, RELEASED_PYTHON, use_programs
 
 VALUES = {f"value/{number}": payload(number, 1 + number * 7919) for number in range(24)}
 
@@ -40,18 +42,6 @@ def come_back(owner: Node, argv: list[str] | None = None) -> None:
 def contents(owner: Node) -> dict[str, bytes | None]:
     with owner.connect() as store:
         return {key: read(store, key) for key in VALUES}
-
-
-def files_of(node: Node, name: str) -> list[Path]:
-    """For a keeper whose owner has ended, so that none comes or goes."""
-    return [path for path in Path(f"/proc/{node.pid}/fd").iterdir() if name in os.readlink(path)]
-
-
-def holds_a_pool(keeper: Node) -> bool:
-    try:
-        return bool(files_of(keeper, "poolkv-pool"))
-    except FileNotFoundError:
-        return True
 
 
 @pytest.fixture
@@ -146,17 +136,16 @@ def test_a_paused_workers_view_and_reservation_keep_their_room(start, client):
     command = (sys.executable, "-c", PAUSED_WORKER, owner.socket, client)
     with running(*command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as old:
         old.stdout.readline()
-        old.send_signal(signal.SIGSTOP)
-        owner.crash()
-        come_back(owner)
-        cluster.connect(0).delete("cached", timeout=None)
-        owner.stop_for_restart()
-        come_back(owner, owner.argv_with("--pool", "40MiB") if client == "released" else None)
-        store = cluster.connect(0)
-        for number in range(96):  # Every other byte of the pool is written, twice over.
-            put_eventually(store, f"later/{number}", payload(number, MIB - number * KIB))
-        wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "only those two are left")
-        old.send_signal(signal.SIGCONT)
+        with process_paused(old.pid):
+            owner.crash()
+            come_back(owner)
+            cluster.connect(0).delete("cached", timeout=None)
+            owner.stop_for_restart()
+            come_back(owner, owner.argv_with("--pool", "40MiB") if client == "released" else None)
+            store = cluster.connect(0)
+            for number in range(96):  # Every other byte of the pool is written, twice over.
+                put_eventually(store, f"later/{number}", payload(number, MIB - number * KIB))
+            wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "only those two are left")
         print(file=old.stdin, flush=True)
         assert old.stdout.readline() == "True\n"
         for number in range(96):
@@ -182,7 +171,7 @@ def test_a_pool_comes_back_larger_with_its_values(start):
 
 
 def damage_table(cluster: Cluster, place: int) -> None:
-    (table,) = files_of(cluster.keepers[0], "poolkv-table")
+    (table,) = pool_files(cluster.keepers[0], "poolkv-table")
     with table.open("r+b") as file:
         os.pwrite(file.fileno(), b"damage", place)
 
@@ -221,6 +210,17 @@ def test_another_fleets_pool_is_dropped(start):
     assert contents(owner) == dict.fromkeys(VALUES)
 
 
+def test_a_removed_owners_pool_is_dropped(start):
+    cluster = start(owners=2, replicas=1, pin=False)
+    owner = cluster.owners[0]
+    owner.crash()
+    wait_until(lambda: not cluster.status()["healthy"], "it is missed")
+    cluster.tool("remove", owner.name)
+    come_back(owner)
+    wait_until(lambda: "dropping the kept pool's values" in owner.log(), "it says so")
+    assert None in contents(owner).values()
+
+
 def test_a_keeper_that_is_replaced_is_given_the_pool_and_the_workers(start):
     cluster = start()
     (owner,), (keeper,) = cluster.owners, cluster.keepers
@@ -230,11 +230,55 @@ def test_a_keeper_that_is_replaced_is_given_the_pool_and_the_workers(start):
         keeper.restart()
         await_keeper(owner)
         os.unlink(keeper.socket)
-        wait_until(Path(keeper.socket).is_socket, "the keeper has made its socket again")
+        wait_until(lambda: "made the socket" in keeper.log(), "the keeper can be reached again")
         owner.crash()
         come_back(owner)
     assert "and 0 former workers" not in owner.log()
     assert contents(owner) == VALUES
+
+
+def outrun(owner: Node) -> None:
+    """Workers come and go until the socket of its paused keeper is full."""
+
+    def is_behind() -> bool:
+        for _ in range(100):
+            owner.connect().close()
+        return metric(owner, "pool_kept") == 0
+
+    wait_until(is_behind, "the keeper is behind")
+
+
+def test_a_keeper_that_has_fallen_behind_is_trusted_only_once_it_has_caught_up(start):
+    cluster = start(pin=False)
+    (owner,), (keeper,) = cluster.owners, cluster.keepers
+    with keeper.paused():
+        outrun(owner)
+    await_keeper(owner)
+    owner.crash()
+    come_back(owner)
+    assert contents(owner) == VALUES
+    with keeper.paused():
+        outrun(owner)
+        owner.crash()
+    come_back(owner)
+    assert "this keeper has missed" in owner.log()
+
+
+def test_an_owner_drains_for_a_restart_until_the_upgrade_is_finished(start_cluster):
+    cluster = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, programs=RELEASED_BIN)
+    owner = cluster.owners[0]
+    owner.terminate()
+    use_programs(owner, BIN)
+    with running(BIN / "poolkv-keeper", "--socket", f"{owner.socket}.keeper"):
+        owner.restart()
+        wait_until(owner.is_ready, "it is back")
+        with owner.connect() as store:
+            for key, value in VALUES.items():
+                put_eventually(store, key, value, pin=True)
+        wait_until(lambda: "handed the" in owner.log() or "no keeper" not in owner.log(), "kept")
+        owner.stop_for_restart()
+    assert "upgrade finish" in owner.log()
+    assert contents(cluster.owners[1]) == VALUES
 
 
 def test_a_lingering_keeper_stays_until_an_owner_has_the_pool(start):
@@ -272,7 +316,7 @@ def test_an_owner_that_may_not_come_back_drains(start, flags, number, has_keeper
     owner.exit_status()
     assert contents(cluster.owners[1]) == VALUES
     if has_keeper:
-        wait_until(lambda: not holds_a_pool(keeper), "the pool's memory is given back")
+        wait_until(lambda: not pool_files(keeper), "the pool's memory is given back")
 
 
 def test_sigterm_can_stand_for_a_restart(start):

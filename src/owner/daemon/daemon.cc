@@ -128,12 +128,14 @@ void Daemon::collect(service::Metrics& metrics) {
   const DirectCounts direct = core_.direct_counts();
   const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.allegiance().foreign_links().size();
+  const protocol::Member* self = core_.fleet().find(report.incarnation);
+  const bool is_pool_known = self != nullptr && self->pool->last_id != protocol::PoolId{};
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
                 foreign_masters);
-  metrics.gauge("owner_pool_kept", "1 while a keeper holds the pool, so that a restart keeps it.",
-                is_pool_kept_ ? 1 : 0);
+  metrics.gauge("owner_pool_kept", "1 while a keeper holds the pool, and the masters know it.",
+                is_pool_kept_ && is_pool_known ? 1 : 0);
   add_metrics(pool_, metrics);
   pulls.at(raw(transfer::PullResult::kCorrupt)) += direct.corrupt;  // An alert watches this.
   add_metrics(pulls, metrics);
@@ -446,6 +448,12 @@ void Daemon::on_bad_copy(const protocol::Value& value, BadCopy what) {
     } else {
       spdlog::warn("telling the masters that there is no good copy of {} here", to_hex(value.key));
     }
+  });
+}
+
+void Daemon::on_pool_dropped(std::string_view reason) {
+  scrubber_.post([reason = std::string(reason)] {
+    spdlog::warn("dropping the kept pool's values, since {}", reason);
   });
 }
 

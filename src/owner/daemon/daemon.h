@@ -79,6 +79,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void slide(Extent from, Extent to) override;
   void start_checks(const std::vector<Check>& checks) override;
   void on_bad_copy(const protocol::Value& value, BadCopy what) override;
+  void on_pool_dropped(std::string_view reason) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_format_raised(Format format) override;
   void on_fenced() override;

@@ -94,6 +94,11 @@ TEST_F(HeirsTest, ARunWithAnotherPoolIsNoHeirAndEndsTheWait) {
   EXPECT_TRUE(is_lost());
 }
 
+TEST_F(HeirsTest, APoolIsKnownThoughTheRootLastHeardThatItsKeeperHadGone) {
+  order(SetPool{a_, {}});
+  EXPECT_TRUE(reclaims(start("a", kPoolOfA)));
+}
+
 TEST_F(HeirsTest, TheSuccessorOfARemovedOwnerReclaimsNothing) {
   start("a", kPoolOfA);
   order(protocol::Order{protocol::Action::kRemoveOwner, "a"});

@@ -47,6 +47,19 @@ class PoolTest : public testing::Test {
                      kSlots};
 };
 
+TEST_F(PoolTest, AKeptPoolGrowsIntoAnotherSegmentAndLeavesFormerViewsAlone) {
+  const Extent last{kPoolBytes - 1, 1};
+  pool_->bytes(last)[0] = std::byte{7};
+  KeptSegments kept;
+  kept.files.push_back(pool_->segments()[0].file.duplicate());
+  const auto larger = Pool::create(kSegmentBytes + kMiB, HugePages::kIfOffered, std::move(kept));
+  ASSERT_TRUE(larger);
+  EXPECT_EQ(std::exchange((*larger)->bytes(last)[0], std::byte{8}), std::byte{7});
+  EXPECT_EQ(pool_->bytes(last)[0], std::byte{7});
+  EXPECT_FALSE(std::ranges::any_of((*larger)->segments(), has_lost_pages));
+  EXPECT_FALSE(leases_.holds(SlotId{slot_limit(kSegmentBytes) - 1}));
+}
+
 TEST_F(PoolTest, ALeaseOutlastsItsEntry) {
   pool_->publish({kKey, kSlot, {4096, 100}, Epoch{1}});
   ASSERT_EQ(claim().value().extent.offset, 4096);

@@ -9,12 +9,12 @@ using protocol::PoolId;
 using protocol::PoolReport;
 
 KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
-  const bool has_same_pool =
-      pool != PoolId{} && (pool == predecessor.pool->id || !enforced(Safeguard::kInheritOwnPool));
+  const bool has_same_pool = pool != PoolId{} && (pool == predecessor.pool->last_id ||
+                                                  !enforced(Safeguard::kInheritOwnPool));
   const bool was_removed = predecessor.state == protocol::OwnerState::kRemoved &&
                            enforced(Safeguard::kDisinheritRemoved);
   if (!has_same_pool || was_removed || predecessor.incarnation == Incarnation{}) {
-    return {pool};
+    return {.id = pool, .last_id = pool};
   }
   std::vector<Incarnation> awaited = predecessor.pool->awaited;
   // The first has all that was never reclaimed, and the latest have what was reclaimed first.
@@ -22,7 +22,7 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
     awaited.erase(awaited.begin() + 1);
   }
   awaited.push_back(predecessor.incarnation);
-  return {.id = pool, .awaited = std::move(awaited)};
+  return {.id = pool, .awaited = std::move(awaited), .last_id = pool};
 }
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {
@@ -32,6 +32,7 @@ bool is_news(const PoolReport& report, const KeptPool& pool) {
 
 void take_report(const PoolReport& report, KeptPool& pool) {
   pool.id = report.id;
+  pool.last_id = report.id != PoolId{} ? report.id : pool.last_id;
   pool.is_restarting = report.is_restarting;
   if (report.has_reclaimed) {
     pool.awaited.clear();
