@@ -6,9 +6,13 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 
 namespace poolkv::protocol {
+
+// A transfer's wait for its first byte counts as so many more.
+inline constexpr uint64_t kBytesOfOverhead = 256 * kKiB;
 
 // The lower median of those that are known.
 inline Duration usual_backlog(std::vector<Duration> backlogs) {

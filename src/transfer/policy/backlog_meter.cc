@@ -7,8 +7,6 @@ namespace {
 
 constexpr size_t kLeastVotes = 2;
 constexpr size_t kMostVotes = 5;
-// The round trip and the wake-ups of a transfer take about as long as so many bytes.
-constexpr double kBytesOfOverhead = 256 * kKiB;
 constexpr Duration kLongestTransfer = 1min;
 
 }  // namespace
@@ -17,7 +15,7 @@ void BacklogMeter::note(Incarnation peer, uint64_t bytes, Duration took, Time no
   if (bytes < kLeastBytes || took <= 0s || took > kLongestTransfer) {
     return;
   }
-  Vote vote{peer, now, static_cast<double>(bytes) + kBytesOfOverhead, in_seconds(took)};
+  Vote vote{peer, now, static_cast<double>(bytes) + protocol::kBytesOfOverhead, in_seconds(took)};
   const std::lock_guard lock(mutex_);
   if (const auto last = std::ranges::find(votes_, peer, &Vote::peer); last != votes_.end()) {
     vote.bytes += last->bytes / 2;

@@ -1,7 +1,5 @@
 #include "owner/core/cluster/backlogs.h"
 
-#include "base/bytes.h"
-
 namespace poolkv::owner {
 namespace {
 
@@ -13,7 +11,8 @@ constexpr Duration kLongestBacklog = 1min;
 constexpr Duration kBacklogIfNoneIsKnown = 1ms;
 
 Duration scaled(Duration backlog, uint64_t bytes) {
-  return std::chrono::round<Duration>(backlog * (static_cast<double>(bytes) / kMiB));
+  return std::chrono::round<Duration>(
+      backlog * (static_cast<double>(bytes + protocol::kBytesOfOverhead) / kMiB));
 }
 
 }  // namespace

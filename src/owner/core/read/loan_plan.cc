@@ -23,7 +23,7 @@ class LoanPlanner {
         fleet_(fleet),
         self_(self),
         turn_(raw(self) + attempt),
-        cost_of_suspicion_(attempt == 0 ? kWaitsForASource[1] : kWaitsForASource.back()),
+        cost_of_suspicion_(attempt == 0 ? kWaitsForASource.front() : kWaitsForASource.back()),
         most_links_(most_links),
         urgency_(urgency_of_read(bytes)),
         share_(std::max<uint64_t>(bytes / protocol::streams_for(bytes), 1)) {}
@@ -104,7 +104,8 @@ class LoanPlanner {
       if (!holder.links.empty()) {
         holder.bytes += where.value.size;
         if (next < ranks.size()) {
-          holder.others_delay += fleet_.backlogs().delay(ranks[next].owner, where.value.size, 0);
+          holder.others_delay +=
+              fleet_.backlogs().delay(ranks[next].owner, where.value.size, where.value.size);
         }
         return &holder;
       }

@@ -8,7 +8,7 @@ namespace poolkv::owner {
 // By how much a source would hold up a read: see Backlogs::delay. The least is chosen. One that is
 // suspected has often only waited for a core, so it still comes before one that is far slower.
 inline Duration delay_at(const Fleet& fleet, Incarnation owner, uint64_t bytes, uint64_t share,
-                         Duration cost_of_suspicion = kWaitsForASource[1]) {
+                         Duration cost_of_suspicion = kWaitsForASource.front()) {
   const Duration suspicion = !fleet.is_present(owner)    ? kWaitsForASource.back()
                              : fleet.is_suspected(owner) ? cost_of_suspicion
                                                          : 0s;
