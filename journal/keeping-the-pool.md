@@ -1,0 +1,48 @@
+# Keeping the pool through a restart
+
+A restart moved about a whole pool to other hosts. On twelve full owners a rolling one took the p99 from 27 to 223 ms, and a crash of all
+owners lost everything, though no machine had failed. This is the host's side of the answer; the masters' is in [heirs](heirs.md).
+
+## Who holds the memory
+
+| Option | Why not |
+|---|---|
+| Files in tmpfs | They cannot be sealed, so a worker could shrink one and make the owner fault. |
+| The old owner hands over to the new | It does nothing for a crash, and both need the ports. |
+| systemd's store of descriptors | Not on Kubernetes, nor under `poolkv up`. |
+| **A keeper that knows nothing of pools** | It holds numbered parcels of files, for one connection at a time. So it has no reason to change with a release. |
+
+An owner never waits for its keeper once it runs, so a paused keeper can miss a worker. Refusing workers until it wakes would have made it a second thing that stops a host.
+Instead each keeper gets a random **receipt**, which stands in the table's memory only while everything has been sent to it. A successor drops a pool whose receipts differ.
+The same check covers a keeper that was cut off and lives on, and a deposit that was half made.
+
+## The table
+
+Every block has a row, cached ones too, since a former worker may have a view of any. A checksum alone cannot tell a torn row from a damaged one, and a
+row that is lost leaves such a view unguarded. Two copies of each row would double the table. So one cell of journal is written first, and a bad checksum is always damage.
+A test steps through each change by the instruction. A value's age lies outside the checksum, so that a read costs one store.
+
+A slide clears its row while the bytes are in neither place. A kill just then loses that one copy.
+
+## Room that others may still use
+
+The plain rule would freeze the whole pool for the longest transfer lease, over 10 s. A full pool could then neither fetch nor save. Instead a row says whether it is being
+sent from, and only those stay so long. All rooms stay for one serving lease after a crash; an announced restart voids the index, and needs none. Each guard is an ordinary `Hold`, so the
+allocator learnt no new state.
+
+## Stopping and growing
+
+An announced restart ends with `_exit` under the core's lock. Taking the owner apart would release its transfers' rows while the kernel still sends, and there would be two kinds of state to take over.
+
+A sealed file cannot grow. Sparse files of a whole segment would let a worker use memory beyond the pool, so a larger pool copies its short last segment, and former workers keep the old one.
+Between 1 and 8 GiB a larger pool can have fewer slots. If a kept block's slot is beyond them, the pool keeps its size and says so.
+
+## Figures
+
+On three busy cores, with 16 GiB, 250,000 copies and 64 workers (`poolkv-bench pool`), every worker was served 0.56 s after the start of a successor, and 1.9 s after that of an owner with a new pool.
+
+## Wrong guesses
+
+- That rebuilding the allocator would be most of a start. On three busy cores, sorting 248,000 copies for their claims took 44% of it, and the allocator a tenth. They are now put in buckets.
+- That the root could forget a pool whose keeper had gone. An owner that crashed just after a new keeper had come was then no heir. The root now remembers the last id.
+- That an open slot of release 0.1 can write to the pool after its owner has gone. It has pages of its own, and is refused. Only a commit that is paused in its copy can.
