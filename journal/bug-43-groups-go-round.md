@@ -2,8 +2,6 @@
 
 **Found by** the review of 3b8f549 that tried it under load.
 
-**Partly open.** The groups no longer go round, but a leader can still change under such a load, and every change ends the owners' leases on its shards.
-
 **How it showed.** Three masters, each on one core with twelve busy loops and under 300 owners, handed their 49 groups over 200 to 430 times in 40 s.
 
 **The cause.** A starved master answers check-ins late, and its owners then count as out of its reach. A master that leads nothing has no such load, and
@@ -45,3 +43,6 @@ The cost is that an overworked leader stays for up to 30 s, even if it is cut of
 **What is left.** A starved leader still hands over if most of its peers have had two good seconds, and so does one that owners find late before it counts as starved or overworked. A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
 a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.
 Nothing was tried against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).
+
+**The fifth fix** is [lanes](lanes.md#starved-masters), with link threads at the usual priority and laps that count recurring stalls. The test now passes, and has lost its mark. It first waits for the groups to go back to their places:
+it had counted those moves as changes of leader. Masters that stand still for 200 ms again and again still cost their owners leases.
