@@ -785,6 +785,23 @@ TEST_F(NodeTest, ARetiredDiskEndsAndLeavesItsSuccessorInPlaceEvenIfThatIsDown) {
   EXPECT_EQ(fleet_->id_of(2), successor);
 }
 
+TEST_F(NodeTest, ARetiredDiskStaysForARollCallButNotForEver) {
+  fleet_->crash(2);
+  MemoryDisk old = std::exchange(machine(2).disk, {});
+  fleet_->start(2);
+  ASSERT_TRUE(settles());
+  for (const int master : {0, 1, 2}) {
+    fleet_->crash(master);
+  }
+  machine(2).disk = old;
+  fleet_->start(0);
+  fleet_->start(2);
+  const auto has_ended = [&] { return machine(2).node->exit() == Exit::kRetired; };
+
+  EXPECT_FALSE(fleet_->run_until(has_ended, 5s));
+  EXPECT_TRUE(fleet_->run_until(has_ended));
+}
+
 TEST_F(NodeTest, AMasterCanLoseItsDiskAgainAtAnyMomentOfItsReplacement) {
   for (Duration delay{}; delay < 1s; delay += 20ms) {
     for (const Duration span : {delay, Duration{}}) {
