@@ -80,7 +80,7 @@ Behind full links, 2 to 4% of saves are still shed in the 22 s after a burst, wh
 
 ## A run as one thing
 
-It was not built, since a profile leaves it little to gain. This is `conversations-fast` at a quarter of its rate on 4 owners, where a save has 24 blocks.
+It was not built, since a profile leaves it little to gain. This is `conversations-fast` at a seventh to a quarter of its rate on 4 owners, where a save has 24 blocks.
 Masters took 45% of the time there, owners 35% and workers 14%.
 
 | Of the owners' threads for saves | |

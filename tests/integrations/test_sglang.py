@@ -230,6 +230,15 @@ def test_pages_backed_up_on_one_owner_are_prefetched_on_another(
     assert all(map(torch.equal, saved, loaded))
 
 
+@pytest.mark.parametrize("interface_v1", [0, 1])
+def test_a_backup_that_has_no_credit_is_shed_and_the_next_is_saved(cluster, rank, interface_v1):
+    server = rank(cluster.owners[0], {**PATIENT, "interface_v1": interface_v1})
+    with mock.patch.object(server.backend._cache, "has_credit", return_value=False):
+        assert server.back_up() == []
+    assert server.prefetch() == []
+    assert len(server.back_up()) == PAGES
+
+
 def test_models_ranks_and_layouts_are_kept_apart(cluster, rank):
     owner = cluster.owners[0]
     assert len(rank(owner).back_up()) == PAGES
