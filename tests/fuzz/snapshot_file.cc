@@ -9,6 +9,7 @@ void run(Input& input) {
   consensus::StateMachine& machine = rig.machine(static_cast<GroupId>(input.byte() % 2));
   Bytes chunk;
   const auto snapshot = machine.snapshot();
+  rig.pass(1ms);  // A shard's writer makes it.
   const auto restoration = machine.restore();
   while (snapshot->next(chunk)) {
     for (int count = input.byte() % 8; count > 0; --count) {
