@@ -19,11 +19,27 @@ that fills its own link with a long restore would make all its sources look slow
 
 An owner with much room is swamped by what it pulls in, which its readers do not see. So it times the saves that it pulls, in the same way, and gives the worse of the two figures.
 
+## Figures
+
+Twelve owners ran a chat load on **four cores of a busy machine**, and one link was cut to 150 Mbit/s. Each figure is one run: the other hosts' p99 over the next 20 s, as a multiple of calm's, which was 9 to 12 ms.
+
+| | |
+|---|---|
+| No link is cut | 1.15, 0.88 |
+| With one threshold | 1.68, 1.21 |
+| A slow owner stays so until its figure has halved | 2.94, 1.33, 1.39, 1.32, 1.74 |
+| And a small block's wait for its first byte counts, and suspicion only 2 ms (`02fdd3f8`) | 1.65, 1.37 |
+
+So the aim of 1.5 was met in five runs of nine. The status named the owner in each of the four runs in which we looked, and hits stayed within half a point of the control's. Three to six restores pay in full,
+30 to 280 ms, in the first second. Most later slow ones come in bursts on several hosts at once, which suggests the machine. We have no record of why one run took 2.94.
+
+Four empty owners that joined such a fleet received no more than the others from five seconds on, but the p99 of the first ten was 1.8 times calm's. That was one run, with their start on the same four cores.
+
 ## Wrong guesses
 
 - *One threshold would do.* An avoided link has no queue, and short bursts pass its limiter, so its figure dipped from 50 to 10 ms. Readers came back three times in 20 s, and the p99 was
   1.68 times calm's. An owner now stays slow until its figure has halved again.
-- *Suspicion can stay a tier of its own.* On busy cores a few loans in a hundred end as silent, and the quick holder would then lose its reads to the slow one. So both are now delays,
+- *Suspicion can stay a tier of its own.* After a false alarm the quick holder would lose its reads to the slow one. So both are now delays,
   in one ranking for loans and for pulls (`source_delay.h`).
 
 ## What was not replaced

@@ -35,6 +35,9 @@ Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and 
 Time also ran out before `agents` and `conversations`, and before Valkey, Mooncake and the baseline at the knees. memcached was
 [the best peer](honest-benchmarks.md#beside-all-three-peers) on the three cases in which all were tried.
 
+[Since then](long-restores.md) the prefix has come at 25 GB/s, which meets its aim, and `fanout`'s cost has been cut. From Python, in one run on four cores of a busy machine, a cold 256 KiB took
+442 µs at the median and 269 after a `match`, and 32 MiB took 7.5 ms.
+
 ## Every run
 
 | Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
