@@ -17,7 +17,7 @@ void run(Input& input) {
         break;
       default: {
         const Bytes note = input.message<protocol::PeerNote>();
-        const auto decoded = decode<protocol::PeerNote>(note);
+        const auto decoded = decode<protocol::PeerNote>(note, kNewestFormat);
         const Incarnation sender = decoded ? sender_of(*decoded) : Incarnation{};
         fleet.owner(host).on_note(sender, note, fleet.now());
       }
