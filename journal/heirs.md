@@ -71,4 +71,4 @@ It uses the real table. Its workers stop with a reservation and fill it after th
 | `check-before-reclaim` | seed 40 |
 | `reclaim-own-value`, `reclaim-own-place`, `inherit-own-pool`, `disinherit-removed` | `HeirsTest` |
 
-Sabotage also showed a fault in the simulator. After a failure it asked a dead owner for its report, and crashed in a third of the runs of one switch.
+Sabotage also showed a fault in the simulator. After a failure its scenes went on among dead owners, and crashed in a third of the runs of one switch. Guards at two places were not enough, so a failure now ends the run.

@@ -98,7 +98,7 @@ class Campaign {
     }
   }
 
-  const World& play(Simulation& simulation) const {
+  const World& play(Simulation& simulation) const try {
     if (options_.upgrade) {
       return simulation.run_with_upgrade();
     }
@@ -106,6 +106,8 @@ class Campaign {
       return simulation.run_with_backups();
     }
     return options_.overload ? simulation.run_overloaded() : simulation.run();
+  } catch (const World::Failed& failed) {
+    return *failed.world;
   }
 
   void run_seed(uint64_t seed) {

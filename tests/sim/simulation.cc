@@ -349,11 +349,10 @@ std::string Simulation::what_has_leaked() {
 }
 
 void Simulation::await(const std::function<std::string()>& what_is_wrong) {
-  // After a failure some owners may be down, and must not be asked.
-  if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal) &&
-      world_.failure().empty()) {
+  if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
     log_the_masters();
     world_.require(false, "long after healing, " + what_is_wrong());
+    throw World::Failed{&world_};
   }
 }
 
@@ -488,9 +487,6 @@ void Simulation::overwrite_with_an_owner_apart() {
   OwnerProcess& apart = owners_[world_.random.below(owners_.size())];
   cut_link(apart, *cluster_.masters[world_.random.below(cluster_.masters.size())]);
   world_.run_for(kTimeToGiveWay);
-  if (!world_.failure().empty()) {
-    return;
-  }
   const auto undecided = [&] {
     return std::ranges::count_if(apart.core().copies().by_slot(), [](const owner::Copy& copy) {
       return copy.in_use && copy.role == owner::Role::kPending && !copy.ended;

@@ -32,13 +32,16 @@ void World::run_for(Duration span) {
     note(now_.count());
     event.action();
   }
+  if (!failure_.empty()) {
+    throw Failed{this};
+  }
   now_ = end;
 }
 
 bool World::run_until(const std::function<bool()>& condition, Duration limit) {
   const Duration end = now_ + limit;
-  while (failure_.empty() && now_ < end) {
-    if (condition()) {
+  while (now_ < end) {
+    if (failure_.empty() && condition()) {
       return true;
     }
     run_for(50ms);

@@ -52,12 +52,17 @@ struct Tally {
 
 class World {
  public:
+  // Thrown by the calls that let time pass, so that no scene goes on among processes that are down.
+  struct Failed {
+    const World* world;
+  };
+
   explicit World(uint64_t seed) : random(seed) {}
 
   Duration now() const { return now_; }
   void after(Duration delay, Action action);
   void run_for(Duration span);
-  // False if `limit` passes first, or a promise is broken.
+  // False if `limit` passes first.
   bool run_until(const std::function<bool()>& condition, Duration limit);
 
   bool chance(double probability) { return random.fraction() < probability; }
