@@ -2,7 +2,7 @@
 
 PYTHONPATH=tests .venv/bin/python bench/python/repair_rate.py
 
-The time counts from the kill, so it includes the 3.5 s for which a silent owner is left alone.
+The time counts from the kill, so it includes the 6.5 s for which a silent owner is left alone.
 """
 
 import argparse

@@ -240,7 +240,7 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
                 return struck.fault.due == due && struck.host == request.host;
               });
             });
-    const Duration repairs_begin = fault.due + protocol::kSilentAfter + protocol::kRepairAfter;
+    const Duration repairs_begin = fault.due + protocol::kSilentAfter + protocol::kRepairAfterCrash;
     Report row;
     row.set("at_s", in_seconds(fault.due));
     row.set("what", kMishapNames[static_cast<size_t>(fault.what)]);

@@ -44,13 +44,15 @@ void Repairs::poll() {
   }
   const bool is_paced =
       context_.now < last_traffic_ + kQuietAfter && !is_drain(orders_.front().repair);
+  // A small batch holds no save up, and those links are open. All owners begin at the same moment.
+  const auto lane = is_paced ? transfer::Urgency::kSave : transfer::Urgency::kRepair;
   const uint64_t before = fetching_bytes_;
   const uint64_t most = is_paced ? std::min(before + kBatchBytes, kFetchingBytes) : kFetchingBytes;
   while (!orders_.empty() && fetching_bytes_ < most) {
     const Order order = orders_.front();
     orders_.pop_front();
     if (context_.now < order.expires) {
-      start(order.repair);
+      start(order.repair, lane);
     }
   }
   if (is_paced && fetching_bytes_ > before) {
@@ -85,7 +87,7 @@ void Repairs::on_fetched(uint64_t charge) {
   }
 }
 
-void Repairs::start(const protocol::Repair& repair) {
+void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
   // And an owner that is leaving could take the place of a last copy just as it goes.
@@ -117,7 +119,7 @@ void Repairs::start(const protocol::Repair& repair) {
   if (copy->whole) {
     scrubber_.recheck(copy, go_on);  // A cached copy that has gone bad must not replace a good one.
   } else {
-    fetcher_.fetch(copy, transfer::Urgency::kRepair, [go_on](FetchResult /*result*/) { go_on(); });
+    fetcher_.fetch(copy, lane, [go_on](FetchResult /*result*/) { go_on(); });
   }
 }
 

@@ -40,7 +40,7 @@ class Repairs {
   void rest_until(Time time);
   bool is_drain(const protocol::Repair& repair) const;
   void on_fetched(uint64_t charge);
-  void start(const protocol::Repair& repair);
+  void start(const protocol::Repair& repair, transfer::Urgency lane);
   bool must_keep_room(const protocol::Repair& repair) const;
   bool would_be_crowded(const protocol::Repair& repair) const;
   void adopt(const Hold& copy, Incarnation replaces);
