@@ -10,10 +10,10 @@ constexpr Duration kWaitForMissing = 10s;    // Then those that are left may be 
 constexpr uint64_t kFetchingBytes = 8 * kMiB;
 
 // See journal/repair.md.
-constexpr uint64_t kBatchBytes = 512 * kKiB;
+constexpr uint64_t kBatchBytes = 256 * kKiB;
 constexpr uint64_t kLeastCharge = 512;
-constexpr int kRestPerWork = 16;
-constexpr Duration kLongestTurn = 50ms;  // A batch, and the rest after it.
+constexpr int kRestPerWork = 32;
+constexpr Duration kLongestTurn = 100ms;  // A batch, and the rest after it.
 constexpr Duration kLongestLine = 1500ms;
 constexpr Duration kQuietAfter = 1s;  // With no traffic for so long, it does not rest.
 
