@@ -2,6 +2,8 @@
 
 **Found by** the review of 3b8f549 that tried it under load.
 
+**Partly open.** The groups no longer go round, but a leader can still change under such a load, and every change ends the owners' leases on its shards.
+
 **How it showed.** Three masters, each on one core with twelve busy loops and under 300 owners, handed their 49 groups over 200 to 430 times in 40 s.
 
 **The cause.** A starved master answers check-ins late, and its owners then count as out of its reach. A master that leads nothing has no such load, and
@@ -44,5 +46,6 @@ The cost is that an overworked leader stays for up to 30 s, even if it is cut of
 a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.
 Nothing was tried against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).
 
-**The fifth fix** is [lanes](lanes.md#starved-masters), with link threads at the usual priority and laps that count recurring stalls. The test now passes, and has lost its mark. It first waits for the groups to go back to their places:
-it had counted those moves as changes of leader. Masters that stand still for 200 ms again and again still cost their owners leases.
+**The fifth fix** is [lanes](lanes.md#starved-masters), with link threads at the usual priority and laps that count recurring stalls. The test now first waits for the groups to go back to their places:
+it had counted those moves as changes of leader. We took its mark away too soon: of ten runs in a row on five cores of a busy VM, six passed.
+Two failed while other tests had the cores of the owners, with 82 changes of leader in one. Two failed for no reason that we found, with 691 of 900 links answered in time, and with one change of leader. So the mark is back.

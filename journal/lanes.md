@@ -65,7 +65,7 @@ Three masters, each on one core beside busy loops, under 300 owners for 15 s. Th
 A lap had counted at most 25 ms for a frame, since shedding cures no stall. But a starved thread is off its core for longer than that again and again, and its laps took twice as long as it believed.
 The last row forgave one stall in a lap. Now two are.
 
-**What is left.** With five masters and 32 busy loops on one core, the consensus threads stand still for about 200 ms at a time. A heartbeat and its answer then outlast the leader's lease, and owners lose theirs,
+**What is left.** Bug 43's test, which has 12 loops for 40 s, passed only six times of ten on a busy VM. With five masters and 32 busy loops on one core, the consensus threads stand still for about 200 ms at a time. A heartbeat and its answer then outlast the leader's lease, and owners lose theirs,
 though no leader changes. With 4 and 12 loops none does. We guessed that whole rounds of entries made those stalls, and let one shard propose at a time while a lease was short (a2416046). It changed nothing, and was reverted.
 
 ## A small fleet
