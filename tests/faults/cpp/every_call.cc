@@ -219,6 +219,8 @@ void EveryCall::one_key() {
   const auto limits = client_.limits(timeout_);
   log_.expect(!limits || limits->budget_bytes <= limits->pool_bytes, "errors",
               "the budget is larger than the pool");
+  const auto wait = client_.save_wait(timeout_);
+  log_.expect(!wait || *wait >= Timeout::zero(), "errors", "a save would wait for less than none");
 }
 
 void EveryCall::look_up() {

@@ -12,7 +12,8 @@ WRITES = ("put", "save", "delete", "commit")
 
 def given_up(call: str) -> poolkv.Error:
     """All that a caller knows of a call whose result it never saw."""
-    return (poolkv.OutcomeUnknown if call.startswith(WRITES) else poolkv.Retry)("given up")
+    is_write = call.startswith(WRITES) and call != "save_wait"
+    return (poolkv.OutcomeUnknown if is_write else poolkv.Retry)("given up")
 
 
 class Caller:

@@ -77,6 +77,8 @@ class EveryCall(Resizer):
         with contextlib.suppress(poolkv.Retry):
             assert self.store.client.digest(key, timeout=2) == self._client.digest(key, timeout=2)
             assert self.store.client.limits(timeout=2).budget_bytes > 0
+        with contextlib.suppress(poolkv.Retry):
+            assert self.store.client.save_wait(timeout=2) >= 0
 
     def look_up(self):
         self.store.match(self.batch(), exact=self.chance(0.5))
