@@ -71,11 +71,6 @@ class PoolkvSession : public Session {
                              const Filler& fill) override {
     const Time deadline = Clock::now() + timeout_for(sizes);
     std::vector<Written> results(keys.size(), Written::kRefused);
-    // Slots are never shed, so a save through them asks first.
-    if (const Result<Timeout> wait = client_.save_wait(0s);
-        options.if_absent && !options.pin && wait && *wait > kRequestTimeout / 16) {
-      return results;
-    }
     for (size_t first = 0, end = 0; first < keys.size() && Clock::now() < deadline; first = end) {
       size_t bytes = sizes[end++];
       while (end < keys.size() && bytes + sizes[end] <= window_bytes_) {
