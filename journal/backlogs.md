@@ -41,6 +41,8 @@ Four empty owners that joined such a fleet received no more than the others from
   1.68 times calm's. An owner now stays slow until its figure has halved again.
 - *Suspicion can stay a tier of its own.* After a false alarm the quick holder would lose its reads to the slow one. So both are now delays,
   in one ranking for loans and for pulls (`source_delay.h`).
+- *Every suspicion can cost 2 ms.* A dead owner then came before a slow one on each read, and `poolkv-sim --zones` saw the p99 go from 3 to 14 ms on 6 seeds of 30.
+  A suspect now costs as long as it is known to have been silent.
 
 ## What was not replaced
 

@@ -121,16 +121,25 @@ bool Fleet::are_all_away(const protocol::Holders& holders) const {
 
 void Fleet::suspect(Incarnation owner, Duration span) {
   if (find(owner) != nullptr) {
-    Time& until = suspects_[owner];
-    until = std::max(until, context_.now + span);
+    Suspicion& suspicion = suspects_.try_emplace(owner, Suspicion{context_.now}).first->second;
+    if (suspicion.latest + protocol::kSilentAfter < context_.now) {
+      suspicion.first = context_.now;
+    }
+    suspicion.latest = context_.now;
+    suspicion.until = std::max(suspicion.until, context_.now + span);
   }
+}
+
+Duration Fleet::known_silence(Incarnation owner) const {
+  const auto found = suspects_.find(owner);
+  return found != suspects_.end() ? found->second.latest - found->second.first : Duration{};
 }
 
 bool Fleet::is_suspected(Incarnation owner) const {
   const Member* member = find(owner);
   const auto suspected = suspects_.find(owner);
   return member == nullptr || member->state == OwnerState::kSilent ||
-         (suspected != suspects_.end() && context_.now < suspected->second);
+         (suspected != suspects_.end() && context_.now < suspected->second.until);
 }
 
 void Fleet::hear_backlog(Incarnation owner, Duration backlog) {

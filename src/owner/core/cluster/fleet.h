@@ -61,6 +61,8 @@ class Fleet {
                Duration span = protocol::kSilentAfter + 2 * protocol::kRenewalInterval);
   void trust(Incarnation owner) { suspects_.erase(owner); }
   bool is_suspected(Incarnation owner) const;
+  // From its first failure to answer until its latest, with no answer in between.
+  Duration known_silence(Incarnation owner) const;
   // Whether it is suspected or slow, and so a last resort for new copies.
   bool is_doubtful(Incarnation owner) const {
     return is_suspected(owner) || backlogs_.is_slow(owner);
@@ -74,6 +76,12 @@ class Fleet {
   void warm_links();
 
  private:
+  struct Suspicion {
+    Time first;
+    Time latest;
+    Time until;
+  };
+
   void mark_table();
   void take_member(const protocol::Member& member);
   void list_live_owners();
@@ -99,7 +107,7 @@ class Fleet {
   std::vector<Incarnation> live_owners_;
   size_t live_machines_ = 0;
   protocol::ZoneId oversized_zone_{};
-  absl::flat_hash_map<Incarnation, Time> suspects_;
+  absl::flat_hash_map<Incarnation, Suspicion> suspects_;
   Backlogs backlogs_;
   LinkWarmer warmer_;
 };
