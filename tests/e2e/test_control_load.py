@@ -90,6 +90,7 @@ def control(folder: Path, *flags: object) -> dict:
     return json.loads(path.read_text())
 
 
+@pytest.mark.hogs_cores  # Owners that wait for a core put more requests into each frame.
 @pytest.mark.parametrize("takes_views", [True, False], ids=["views", "copies"])
 def test_a_request_costs_what_a_real_owners_does(
     prompts: Prompts, tmp_path: Path, takes_views: bool
