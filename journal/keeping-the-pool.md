@@ -39,7 +39,27 @@ Between 1 and 8 GiB a larger pool can have fewer slots. If a kept block's slot i
 
 ## Figures
 
-On three busy cores, with 16 GiB, 250,000 copies and 64 workers (`poolkv-bench pool`), every worker was served 0.56 s after the start of a successor, and 1.9 s after that of an owner with a new pool.
+At 25a7c91, on 32 quiet cores, three runs. `bench/replay/rolling_restart.py --workers 24` restarts eight owners of 1 GiB in turn, 96% full:
+
+| | Aim | Runs |
+|---|---|---|
+| Values lost, bytes moved | none, under 2% | none, 0% |
+| Hits against calm's | over 97% | 99.1, 99.5, 99.5% |
+| The other hosts' p99 against calm's | 1.5 times at most | 0.99, 1.13, 1.08, of about 13 ms |
+| Requests that failed, on any host | | 1, 0, 3 |
+
+`poolkv-bench pool --pool 16GiB --block-size 64KiB --fill 0.954 --workers 48 --only-restarts` has 250,000 copies:
+
+| Seconds from the start | Until every worker is served | Until the fleet is healthy |
+|---|---|---|
+| After an announced restart | 0.42, 0.53, 0.40 | 3.5 |
+| After `kill -9` | 0.44, 0.42, 0.53 | 3.4 to 3.7 |
+| With a new pool | 0.79, 0.79, 0.81 | 1.0 to 1.1 |
+
+**The aim of a quarter is missed**: it is about half. A new pool is backed on all cores, while one thread rebuilds the slots, the allocator and the line of claims before it serves.
+That profile is flat, so what is left to try is serving from the holes while the rebuilding goes on. On three busy cores the times were 0.56 and 1.9 s.
+
+Under `chat` on three busy cores, the table's functions had 0.1% of all samples, without their checksums.
 
 ## Wrong guesses
 
