@@ -4,6 +4,7 @@ import json
 import math
 import random
 import re
+import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
@@ -12,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import poolkv
-from harness import KIB, PATIENCE, Cluster, metric, output_of
+from harness import KIB, PATIENCE, Cluster, metric, output_of, wait_until
 
 OWNERS, MASTERS = 12, 5
 PREFIX, TAIL = 20, 5
@@ -111,8 +112,29 @@ def test_a_request_costs_what_a_real_owners_does(
     assert {kind: synthetic[kind] for kind in real} == pytest.approx(real, rel=0.25)
 
 
+def test_real_owners_look_up_few_copies_after_a_failover(prompts: Prompts) -> None:
+    """Or the synthetic ones, below, would make light of a failover."""
+    cluster = prompts.cluster
+    status = cluster.status()
+    busiest = max(status["masters"], key=lambda master: master["leads"])
+    groups = sum(master["leads"] for master in status["masters"])
+    moved_copies = 2 * status["values"] * busiest["leads"] / groups
+
+    def audits_have_ended() -> bool:
+        seen = sent_by(cluster)["audit"]
+        is_led = not cluster.status()["leaderless_shards"]
+        is_served = is_led and not any(metric(each, "unleased_shards") for each in cluster.owners)
+        time.sleep(1)
+        return is_served and seen == sent_by(cluster)["audit"]
+
+    wait_until(audits_have_ended, "the fleet is at rest")
+    before = sent_by(cluster)["audit"]
+    next(master for master in cluster.masters if master.name == busiest["name"]).kill()
+    wait_until(audits_have_ended, "the owners have their grants back")
+    assert sent_by(cluster)["audit"] - before < 0.1 * moved_copies
+
+
 def test_a_failover_has_few_copies_looked_up_again(tmp_path: Path) -> None:
-    """Real owners audit by the same code, which `Audits.*` holds to exact counts."""
     keys = 50_000
     load = ["--keys", keys, "--load", 0.001, "--duration", 1]
     report = control(tmp_path, *load, "--fault", "kill", "--fault-duration", 4)
