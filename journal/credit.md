@@ -64,6 +64,24 @@ A 16th let saved values fall to 84.9% in a burst, so it is **a 24th**.
 
 Three runs each, with default settings. "After" begins three seconds after the burst.
 
+**With cores as the limit, the aims are missed on a separate VM.** It had 32 cores, and ran five such fleets at once, each on four. Its cores waited 148, 71 and 13 s for their host in the three rounds.
+
+| | Measured | Calm, or the knee's | Aim | |
+|---|---|---|---|---|
+| Cores: hits after | 46.8, 68.8, 69.3% | 75.8, 75.5, 75.6% | 95% of calm's | **missed** |
+| Cores: p99 after, ms | 3,074, 231, 202 | 45, 30, 42 | 1.5 times | **missed** |
+| Cores: least saved | 84.3, 85.5, 84.0% | | 85% | **missed** twice |
+| Links: hits after | 78.6, 78.6, 78.1% | 81.3, 81.1, 81.2% | 95% | met |
+| Links: p99 after, ms | 378, 429, 461 | 495, 449, 441 | 1.5 times | met |
+| Links: least saved | 87.0, 87.7, 85.9% | | 85% | met |
+| Refused at 70% of the knee of 300 requests a second | none | | 0.1% | met |
+| Restored at 1.5 times the knee, MB/s | 2,309, 2,362, 2,384 | 2,788, 2,815, 2,952 | 90% | **missed** |
+
+There the restores themselves fell behind in the burst, by 0.4 to 2 s at the median, though two thirds of the saves were shed. The likely cause of the rest, not tested, is that
+this load fills up to 16 MiB before each save without asking `save_wait`, and a conversation whose save was shed comes back with a longer one.
+
+On the busy machine, with one fleet at a time, every aim was met:
+
 | | Hits after | Calm | p99 after, ms | Calm | Least saved |
 |---|---|---|---|---|---|
 | Cores | 76.0, 76.0, 76.3% | 75.8 to 75.9% | 15, 24, 18 | 15, 22, 19 | 87.9, 86.2, 85.2% |
@@ -77,6 +95,8 @@ Three runs each, with default settings. "After" begins three seconds after the b
 | 450 at 58c6b336, one run | 2,626 | 4,099 | 3% | 63% |
 
 Behind full links, 2 to 4% of saves are still shed in the 22 s after a burst, while conversations save what they lost.
+
+A host that has just restarted can stall for long enough to shed saves, it seems: a rolling restart had puts refused once while the benchmark's slots asked `save_wait` (02b7b7af). They no longer ask.
 
 ## A run as one thing
 
