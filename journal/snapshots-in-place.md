@@ -37,3 +37,8 @@ this table: it lost 361 leases. Lanes were in neither.
 
 **We expected the apply threads to gain, and they did not.** A shard's turn for a snapshot comes only once in some tens of changes to each page, so the copies were
 a small part of their work, and some work moved to them from the consensus thread. The gain is in what can no longer happen, and in making room for lanes.
+
+## A race that ThreadSanitizer found
+
+The table knew its readers by `weak_ptr`, and took no lock for one that had expired. That is a relaxed load, so nothing ordered a later change after the reader's last read. It showed in `test_control.py`,
+about once in five runs. A reader now closes its view with an atomic store. A unit test could not show it, since the window is only as long as the view's destructor.

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -26,6 +27,10 @@ class FrozenTable {
   size_t page_count() const { return pages_.size(); }
   // Each page once, in order.
   std::optional<SavedPage> next_page();
+  // The writer then takes no more locks, so this is what orders its changes after the last read.
+  // An expired `weak_ptr` would order nothing.
+  void close() { is_closed_ = true; }
+  bool is_closed() const { return is_closed_; }
 
   // For the writer, before it changes any of these.
 
@@ -61,6 +66,7 @@ class FrozenTable {
   std::shared_ptr<const RecordPages> live_;  // Only so that they outlive their table.
   std::vector<Page> pages_;
   size_t next_ = 0;
+  std::atomic<bool> is_closed_ = false;
 };
 
 }  // namespace poolkv::master

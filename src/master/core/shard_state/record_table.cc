@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 namespace poolkv::master {
 
@@ -43,11 +44,9 @@ bool RecordTable::has_room_for(const Digest& key) const {
 
 template <class Keep>
 void RecordTable::tell_frozen(Keep keep) {
-  std::erase_if(frozen_, [](const auto& table) { return table.expired(); });
-  for (const std::weak_ptr<FrozenTable>& table : frozen_) {
-    if (const std::shared_ptr<FrozenTable> frozen = table.lock()) {
-      keep(*frozen);
-    }
+  std::erase_if(frozen_, std::mem_fn(&FrozenTable::is_closed));
+  for (const std::shared_ptr<FrozenTable>& frozen : frozen_) {
+    keep(*frozen);
   }
 }
 
@@ -139,10 +138,9 @@ protocol::LastUse RecordTable::last_use_of_evicted(const Digest& key) const {
 }
 
 std::shared_ptr<FrozenTable> RecordTable::freeze() {
-  std::erase_if(frozen_, [](const auto& table) { return table.expired(); });
-  auto frozen = std::make_shared<FrozenTable>(pages_);
-  frozen_.push_back(frozen);
-  return frozen;
+  std::erase_if(frozen_, std::mem_fn(&FrozenTable::is_closed));
+  const auto& frozen = frozen_.emplace_back(std::make_shared<FrozenTable>(pages_));
+  return {frozen.get(), [frozen](FrozenTable* /*the same*/) { frozen->close(); }};
 }
 
 void RecordTable::append_page(std::span<const Record> records, const Ghosts& ghosts) {

@@ -67,7 +67,7 @@ class RecordTable {
 
   std::shared_ptr<RecordPages> pages_ = std::make_shared<RecordPages>();
   alignas(64) size_t size_ = 0;  // Apart from what readers need.
-  std::vector<std::weak_ptr<FrozenTable>> frozen_;
+  std::vector<std::shared_ptr<FrozenTable>> frozen_;
 };
 
 }  // namespace poolkv::master
