@@ -156,8 +156,8 @@ int run(const std::string& path, Duration linger) {
 
 int main(int argc, char** argv) {
   std::string socket;
-  // Lets keepers be replaced while owners restart. Off, since it only delays a machine's shutdown.
-  // Turn it on where one rollout replaces both, as the chart's does. See
+  // Lets keepers be replaced while owners restart. Off, since it delays a stop while the owner is
+  // down. Turn it on where one command can restart both, as the package and the chart do. See
   // journal/keeping-the-pool.md.
   poolkv::Duration linger{};
   poolkv::service::Flags flags("poolkv-keeper", "Holds one host's pool while its owner restarts.");

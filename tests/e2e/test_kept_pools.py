@@ -1,6 +1,7 @@
 """An owner restarts, and goes on with the pool that its keeper has held meanwhile."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from harness import (
     BIN,
     KIB,
     MIB,
+    ROOT,
     Cluster,
     Node,
     complaint,
@@ -85,6 +87,18 @@ def test_all_owners_are_killed_at_once_and_again_while_they_start(start):
         owner.restart()
     cluster.tool("wait")
     assert [contents(owner) for owner in cluster.owners] == [VALUES] * 3
+
+
+def test_an_heir_that_has_not_joined_yet_restarts_with_its_pool(start):
+    cluster = start()
+    (owner,), (master,) = cluster.owners, cluster.masters
+    owner.stop_for_restart()
+    with master.paused():
+        owner.restart()
+        wait_until(lambda: "took over" in owner.log(), "it has the pool")
+        owner.stop_for_restart()
+    come_back(owner)
+    assert contents(owner) == VALUES
 
 
 def test_what_was_overwritten_or_deleted_meanwhile_stays_so(start):
@@ -279,6 +293,16 @@ def test_an_owner_drains_for_a_restart_until_the_upgrade_is_finished(start_clust
         owner.stop_for_restart()
     assert "upgrade finish" in owner.log()
     assert contents(cluster.owners[1]) == VALUES
+
+
+def setting_of_unit(role: str, name: str) -> list[str]:
+    unit = (ROOT / f"deploy/systemd/poolkv-{role}.service").read_text()
+    return " ".join(re.findall(f"^{name}=(.*)", unit, re.MULTILINE)).split()
+
+
+def test_the_units_let_an_owner_start_while_its_keeper_lingers():
+    assert "--linger" in setting_of_unit("keeper", "ExecStart")
+    assert "poolkv-keeper.service" not in setting_of_unit("owner", "After")
 
 
 def test_a_lingering_keeper_stays_until_an_owner_has_the_pool(start):

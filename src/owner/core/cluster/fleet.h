@@ -38,6 +38,10 @@ class Fleet {
   void set_pool_kept(bool is_kept) { is_pool_kept_ = is_kept; }
   // Zero unless a successor could reclaim it.
   protocol::PoolId kept_pool() const;
+  // Whether it has yet to register with its predecessor's pool, which a successor could do as well.
+  bool is_heir_to_be() const {
+    return has_inherited_ && is_pool_kept_ && context_.self == Incarnation{};
+  }
 
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;

@@ -15,6 +15,11 @@ bool Restart::announce() {
   if (is_announced()) {
     return true;
   }
+  if (fleet_.is_heir_to_be() && !fleet_.is_leaving()) {  // It has nothing to tell, or to resign.
+    stage_ = Stage::kResigned;
+    until_ = context_.now;
+    return true;
+  }
   if (fleet_.find(context_.self) == nullptr || fleet_.kept_pool() == protocol::PoolId{} ||
       fleet_.is_leaving()) {
     return false;
