@@ -343,6 +343,18 @@ def test_an_owner_that_may_not_come_back_drains(start, flags, number, has_keeper
         wait_until(lambda: not pool_files(keeper), "the pool's memory is given back")
 
 
+def test_an_owner_drains_for_a_restart_if_no_successor_could_find_its_keeper(start):
+    cluster = start(owners=2)
+    owner, keeper = cluster.owners[0], cluster.keepers[0]
+    assert metric(owner, "saved_bytes") > 0
+    with keeper.paused():  # So it cannot make its socket again.
+        os.unlink(keeper.socket)
+        owner.stop_for_restart()
+        owner.restart()
+        await_keeper(owner, is_kept=False)
+    assert contents(owner) == VALUES
+
+
 def test_sigterm_can_stand_for_a_restart(start):
     (owner,) = start(flags="--restart-at-sigterm 10ms").owners
     os.kill(owner.pid, signal.SIGTERM)

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
 #include "base/codec.h"
 #include "pool/handover.h"
 #include "protocol/timing.h"
@@ -243,6 +245,11 @@ std::vector<WorkerId> KeptPool::tend() {
     remove_worker(id);
   }
   return std::move(changes.gone);
+}
+
+bool KeptPool::is_kept() const {
+  std::error_code counts_as_absent;
+  return last_words().receipt != 0 && std::filesystem::is_socket(deposit_.path(), counts_as_absent);
 }
 
 void KeptPool::void_index() {

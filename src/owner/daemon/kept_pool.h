@@ -27,7 +27,7 @@ class KeptPool {
 
   // Keeps in touch with the keeper. Gives the former workers that are gone since the last call.
   std::vector<WorkerId> tend();
-  bool is_kept() const { return last_words().receipt != 0; }
+  bool is_kept() const;  // By a keeper that a successor could find.
 
   // For an owner that will not run its core again. Its successor then need not wait for the index's
   // serving leases.

@@ -1,4 +1,4 @@
-# Bugs 256 and 257: a restart meets another
+# Bugs 256 to 258: restarts that lose the pool
 
 **Found by** reading the restart's conditions against what an operator types. No answer was wrong.
 
@@ -22,3 +22,12 @@ had left it the pool, and then end it. Nothing is drained, as if the host had fa
 The order did nothing else: an owner finds a keeper that comes later, and at a shutdown it gets SIGINT and drains.
 
 **The tests** are `test_the_units_let_an_owner_start_while_its_keeper_lingers` and `test_a_lingering_keeper_stays_until_an_owner_has_the_pool`. Neither runs systemd: its order of jobs is taken from its manual.
+
+## 258: a keeper that no successor can find
+
+**How it showed.** The sockets are deleted, and the keeper has not made its own again: it looks twice a second, and under the package it cannot write once the folder is gone.
+The owner still had its connection, so a restart moved nothing. Its successor found no keeper, and began with an empty pool.
+
+**The fix.** A pool counts as kept only while there is a socket at the keeper's path, so such an owner drains. A crash at that time still loses the pool.
+
+**The test** is `test_an_owner_drains_for_a_restart_if_no_successor_could_find_its_keeper`.
