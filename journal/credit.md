@@ -15,7 +15,7 @@ Figures here are from four cores of a **busy** machine, unless they say otherwis
 ## What was built
 
 - **The credit** (`save_credit.h`) takes the window's place. It is what the host delivers in 100 ms. The rate is measured only while there is a line, since otherwise it shows the demand.
-- **Shedding.** A `save` is refused at once if the line would take more than a sixteenth of its timeout, and has stood for as long.
+- **Shedding.** A `save` is refused at once if the line would take more than a sixteenth of its timeout, and has stood for as long. [That was later narrowed](bugs-261-263-saves-shed-without-need.md).
 - **Twins** (`twins.h`). A save waits for another of the same key on its host, and then looks and verifies as ever. So it needs no rule of its own for a twin that aborts.
 - **A `Discard` ends its pull,** and a reminder asks for a sign of life before a target gets a rival.
 

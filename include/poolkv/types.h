@@ -42,7 +42,8 @@ struct PutOptions {
 
 struct SaveOptions {
   // A save is refused at once, and costs nothing, if it would have to stand in line behind its
-  // host's other writes for longer than this. If empty, a sixteenth of its timeout.
+  // host's other writes for longer than this. If empty, that is its timeout, or a sixteenth of it
+  // if a restore of this client has asked the owner within that time.
   std::optional<Timeout> patience;
 };
 

@@ -183,7 +183,7 @@ never waits for an owner that has failed.)");
               R"(Puts a chain, each block if absent. None or an Error for each.
 
 All are Refused at once if they would stand in line behind this host's other writes for more than
-`patience` seconds, which by default is a sixteenth of the timeout.)");
+`patience` seconds, which by default is the timeout, or a sixteenth of it while this client restores.)");
   }
   calls.def("save_wait", &save_wait, timeout_argument(),
             "For how many seconds a save would stand in line now. It takes no message.");

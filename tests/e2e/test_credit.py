@@ -3,6 +3,7 @@
 import itertools
 import select
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from unittest import mock
@@ -18,10 +19,10 @@ WRITERS = 6
 
 
 @contextmanager
-def line_of_puts(store):
+def line_of_puts(store, size=2 * MIB):
     """Each is larger than the host's credit, so all but one stand in line."""
     is_over = threading.Event()
-    value = bytes(2 * MIB)
+    value = bytes(size)
 
     def write(writer):
         while not is_over.is_set():
@@ -61,6 +62,32 @@ def test_a_save_is_shed_whole_behind_a_line_and_taken_once_that_has_gone(start_c
         lambda: not any(store.save(keys[:1], [b"late"], PATIENCE, patience=0)), "it is saved"
     )
     assert read(cluster.connect(1), keys[0]) == b"late"
+
+
+def test_a_worker_that_only_loads_stands_in_line_and_one_that_restores_is_shed(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=64)
+    store, filler = cluster.connect(0), cluster.connect(0)
+    slots, size = [], 16 * MIB  # No room that large is left between the slots.
+    for index in range(57):
+        if index % 4 == 3:
+            slots.append(filler.reserve(f"slot {index}", MIB, timeout=PATIENCE))
+        else:
+            put_eventually(filler, f"value {index}", bytes(MIB))
+
+    def is_shed(timeout: float) -> bool:
+        wait_until(lambda: store.save_wait(PATIENCE) > timeout / 16, "the line is long")
+        began = time.monotonic()
+        (error,) = store.save(["block"], [bytes(size)], timeout)
+        assert isinstance(error, poolkv.Refused)
+        return "overloaded" in str(error) and time.monotonic() - began < timeout / 2
+
+    with line_of_puts(cluster.connect(0), size):
+        try:
+            assert not is_shed(timeout=3) or store.save_wait(PATIENCE) > 2
+            wait_until(lambda: not store.restore(["block"], PATIENCE) and is_shed(3), "it is shed")
+        finally:
+            for slot in slots:
+                slot.abort()
 
 
 @pytest.mark.parametrize(("wait", "has_credit"), [(0, True), (24, True), (26, False)])

@@ -61,6 +61,8 @@ class alignas(64) Attachment {
                                 uint64_t overdraft = 0);
   // It has no buffer yet. Fails once retired.
   Result<Slot> open_slot(const protocol::Reservation& reservation, const Digest& key);
+  // When a restore last had to ask the owner.
+  std::atomic<Time>& last_restore() { return last_restore_; }
   // Gives back what late replies brought. True if there is more to wait for.
   bool do_chores();
 
@@ -137,6 +139,7 @@ class alignas(64) Attachment {
   std::atomic<size_t> parts_;  // The segments that are mapped, and the calls as one.
   std::optional<Channel> channel_;
   std::shared_ptr<Attachment> self_;
+  std::atomic<Time> last_restore_ = Time::min();
 };
 
 inline void LeaveAttachment::operator()(Attachment* attachment) const {

@@ -17,8 +17,15 @@ using namespace client;
 // then leaves time to write to the others.
 constexpr int kSearchShare = 4;
 
-// A save is shed if it would stand in line for longer than this share of its time.
+// Saves are shed for the sake of restores: if they would stand in line for longer than this share
+// of their time. Those of a worker that only loads hold up none, and may take all of it.
 constexpr int kLineShare = 16;
+
+Duration usual_patience(Connection& connection, Duration timeout) {
+  const AttachmentGuard owner = connection.try_acquire();
+  const bool restores = owner && owner->last_restore().load() > Clock::now() - timeout;
+  return restores ? timeout / kLineShare : timeout;
+}
 
 // With `search_until`, values that are there already get no room.
 std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
@@ -114,7 +121,8 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
 }
 
 std::vector<Result<>> PutBatch::save(SaveOptions options) && {
-  patience_ = std::max<Duration>(options.patience.value_or(deadline_.left() / kLineShare), 1ns);
+  const Duration usual = usual_patience(connection_, deadline_.left());
+  patience_ = std::max<Duration>(options.patience.value_or(usual), 1ns);
   return std::move(*this).run({.if_absent = true}, /*is_chain=*/true);
 }
 

@@ -137,15 +137,26 @@ TEST_F(Credit, ASaveIsShedAtOnceBehindALineThatStandsAndAPutIsNot) {
   put_slowly(3 * kHalfCredit);
   reserve_in_a_burst(rig, 10, 1h);
   rig.pass(2s);
-  EXPECT_GT(rig.save_wait(0), 1s);
-  EXPECT_EQ(ask(save(1s)).value().outcome, WriteOutcome::kOverloaded);
-  EXPECT_FALSE(ask(save(3s)));
+  EXPECT_GT(rig.save_wait(0), 400ms);
+  EXPECT_EQ(ask(save(400ms)).value().outcome, WriteOutcome::kOverloaded);
+  EXPECT_FALSE(ask(save(1s))) << "a line this young may be a passing backlog";
   EXPECT_FALSE(ask({.deadline = rig.now() + 5s, .sizes = {4}}));
 
   deliver();
   rig.pass(2s);
   EXPECT_EQ(rig.save_wait(0), 0s);
   EXPECT_EQ(ask(save(1ns)).value().outcome, WriteOutcome::kApplied);
+}
+
+TEST_F(Credit, ASaveIsNotShedBehindLargerBlocksThatWaitForRoom) {
+  for (uint32_t worker = 0; worker < 12; ++worker) {
+    rig.owner(0).on_request(WorkerId{100 + worker},
+                            protocol::Reserve{{}, rig.now() + 1h, {Rig::kPoolBytes / 4}},
+                            rig.now());
+  }
+  rig.pass(2s);
+  ASSERT_GT(rig.save_wait(0), 100ms);
+  EXPECT_EQ(ask(save(100ms)).value().outcome, WriteOutcome::kApplied);
 }
 
 TEST_F(Credit, TheFirstInLineIsNeverShed) {

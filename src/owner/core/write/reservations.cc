@@ -19,7 +19,7 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
   const auto request = std::make_shared<Request>(Request{worker, message, {message.id}});
   const Duration patience = message.unless_saved->patience;
-  if (patience > 0s && credit_.expected_wait() > patience) {
+  if (patience > 0s && credit_.would_wait_beyond(patience, worker, message.sizes)) {
     refuse(*request);
   } else {
     await_credit(request);

@@ -11,6 +11,10 @@ constexpr Duration kCreditLasts = 100ms;
 constexpr Duration kRateFades = 250ms;
 constexpr Duration kFirstGuess = 10ms;  // Of how long the most credit lasts.
 
+// A backlog after a restart or a stall goes by itself, and the rate then says little. So a line is
+// taken to last for at most this share of the time that it has stood.
+constexpr double kShareOfAge = 0.25;
+
 // These two are divisors. The least is for fleets whose saves are slow even one at a time.
 constexpr uint64_t kMostOfPool = 24;
 constexpr uint64_t kLeastOfMost = 8;
@@ -52,10 +56,19 @@ void SaveCredit::enter(const Deadline& deadline, std::span<const uint32_t> sizes
   waiter->deadline = context_.alarms.set(deadline, [this, waiter] { leave(waiter, false); });
 }
 
-// A line that is young may soon show that the rate is out of date.
+bool SaveCredit::would_wait_beyond(Duration patience, WorkerId worker,
+                                   std::span<const uint32_t> sizes) {
+  if (sizes.empty() || expected_wait() <= patience) {
+    return false;
+  }
+  poll();  // Those who are left may wait for what this write does not need.
+  return has_line() &&
+         (is_shut() || !admits(worker, charge_for(std::ranges::max(sizes)), taken_from_all()));
+}
+
 Duration SaveCredit::expected_wait() const {
-  const double age = in_seconds(context_.now - line_began_);
-  const double seconds = std::min(static_cast<double>(bytes_in_line_) / bytes_per_second(), age);
+  const double most = kShareOfAge * in_seconds(context_.now - line_began_);
+  const double seconds = std::min(static_cast<double>(bytes_in_line_) / bytes_per_second(), most);
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 

@@ -34,8 +34,8 @@ class SaveCredit {
 
   // Calls `done` once there is credit left, which may be at once. First come, first served.
   void enter(const Deadline& deadline, std::span<const uint32_t> sizes, Done done);
-  // For how long a write would stand in line if it came now.
-  Duration expected_wait() const;
+  // May let others out of the line.
+  bool would_wait_beyond(Duration patience, WorkerId worker, std::span<const uint32_t> sizes);
 
   // These never fail, so that a write of any size can pass.
   //
@@ -67,6 +67,8 @@ class SaveCredit {
   Share take(Account& account, uint64_t entry, uint32_t size);
   Line::iterator leave(Line::iterator waiter, bool in_time);
   void measure();
+  // Of a write that came now, and could pass nobody.
+  Duration expected_wait() const;
   double bytes_per_second() const { return delivered_ / seconds_; }
   uint64_t limit() const;
   // What counts against every write.
