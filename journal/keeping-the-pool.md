@@ -66,3 +66,15 @@ Under `chat` on three busy cores, the table's functions had 0.1% of all samples,
 - That rebuilding the allocator would be most of a start. On three busy cores, sorting 248,000 copies for their claims took 44% of it, and the allocator a tenth. They are now put in buckets.
 - That the root could forget a pool whose keeper had gone. An owner that crashed just after a new keeper had come was then no heir. The root now remembers the last id.
 - That an open slot of release 0.1 can write to the pool after its owner has gone. It has pages of its own, and is refused. Only a commit that is paused in its copy can.
+
+## How the package and the chart announce a restart
+
+| | |
+|---|---|
+| systemd's `RestartKillSignal=SIGUSR2` | The new unit also restarts a running owner of 0.1, which that signal would kill undrained. |
+| A `preStop` hook that sends SIGUSR2 | Kubernetes runs it when a node shuts down too. |
+| Asking the API server whether a rollout is under way | Every owner would need a token and a client. |
+| **`--restart-at-sigterm`** | Chosen. systemd stops with SIGINT, on which both releases drain. On Kubernetes the keeper's pod goes too exactly when the node does. |
+
+Keepers' pods are all replaced at once, and linger until an owner has the pool. `OnDelete` would, by our reading, keep `helm upgrade --wait` waiting, and an image that is pinned may leave its registry.
+The units have been verified, but have never run under systemd.

@@ -284,7 +284,7 @@ void Daemon::give_up_former_addresses() {
 }
 
 // Every host that it knows may have been replaced while it was away, or masters that have moved may
-// wait for it in their roll call. A restart would empty its pool.
+// wait for it in their roll call. Without a keeper, a restart would empty its pool.
 void Daemon::look_for_lost_masters() {
   bool has_found_root = false;
   bool is_orphaned = false;
@@ -312,8 +312,8 @@ void Daemon::look_for_lost_masters() {
   } else if (is_orphaned && Clock::now() >= next_word_on_loss_) {
     next_word_on_loss_ = Clock::now() + kReminderInterval;
     spdlog::warn(
-        "no master of this fleet answers. If they have all moved, {}. A restart would empty this "
-        "pool",
+        "no master of this fleet answers. If they have all moved, {}. Without a keeper, a "
+        "restart would empty this pool",
         config_path_.empty() ? "add one at an address that this owner dials"
                              : "correct `masters` in " + config_path_);
   }
