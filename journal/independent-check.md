@@ -299,3 +299,40 @@ The tests that changed with bugs 183 to 185 are as strict as before, or stricter
 But it no longer lets the overwork follow the groups to their next leader.
 
 On the code of the first row, 10,000 fresh seeds of the simulator passed, from 8700000, and so did 2,000 with `--backups`.
+
+## After kept pools, zones, lanes and the credit
+
+The second checker gained a switch that gives every owner a keeper. Its storms and procedures then also crash any number of owners, again while they start, send SIGUSR2, grow pools and replace keepers.
+None of those excuses a loss. Two new scenarios kill all owners at once, with R = 2 and R = 1, and one loses a zone with its pools. No rule was loosened, and no run was repeated.
+Each run had 60 or 70 s of faults, and up to eleven shared 16 cores.
+
+| Commit | What ran | Seeds | Runs | Operations | Faults | Broken |
+|---|---|---|---|---|---|---|
+| db681318 | All 39 scenarios once. With keepers: `storm`, `storm-5`, `hosts`, `disks`, `procedures`, `stops` and `all-owners` on four seeds, and eight others on one | 91001 to 91004 | 74 | 14,373,294 | 1,655 | none |
+| d9077236 | Those seven and `all-owners-r1` with keepers; `storm` and `zones` without | 91005 | 10 | 1,656,219 | 226 | none |
+| 9bc00030 | The same | 91006 | 10 | 1,695,646 | 202 | none |
+
+**No answer was wrong, and values were lost only in `disaster`.** Among the faults were 238 crashes of one or more owners with keepers, 61 announced restarts, 27 replaced keepers and 18 lost zones. No sound pool was dropped,
+and the slowest exit at SIGUSR2 took 1.8 s. At db681318, 5,000 fresh seeds of the simulator passed, from 9100000, and so did 1,000 with `--kept-pools`, from 9200000.
+
+**Floods still cost leases beside 32 busy loops.** `overload` and `overload-5` had six cores to themselves, and no leader changed in any of their eight floods. The masters counted stalls in both floods that cost leases,
+so those got no verdict. That is [what is left of bug 43](lanes.md#starved-masters).
+
+| Busy loops on the masters' one core | Floods | In which all five owners lost leases | In which none did |
+|---|---|---|---|
+| 4 | 4 | 0 | 4 |
+| 12 | 2 | 0 | 2 |
+| 32 | 2 | 2 | 0 |
+
+This checker does not try a damaged table, another fleet's pool, or heirs under a majority of backups, nor that an announced restart moves nothing. Its new scenarios have not been run on sabotaged daemons.
+
+**The tests that changed since 58c6b336** were read by one who wrote none of them.
+
+| Change | As strict? |
+|---|---|
+| `test_control_load.py` no longer killed a master over real owners | **No.** `test_real_owners_look_up_few_copies_after_a_failover` does so again, and holds them to the synthetic owners' bound. |
+| The simulator's nemesis counts a retired disk as spoiled while its master hangs | Yes. It leaves out only runs that lose two disks of three, which no promise covers. |
+| The simulator excuses rot and late transfers from an owner's earlier run | Yes. Two excuses need a kept pool, and what a run knows of rot always ended with it. |
+| `test_starved_masters.py` first waits until the shards are led evenly | Yes. Its load, limits and assertions are the same. |
+| The harness restarts an owner with `--fresh`, unless the test saw it end or asked for a crash | Yes. The tests of drains that time out, and the older scenarios of tests/faults, have no keepers. |
+| The chart's tests of drains set `keepPools` to false | Yes. Drains under reading engines remain in the upgrade from the last release. |
