@@ -39,3 +39,5 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | `test_slow_readers.py` | Its set-up deleted each value that was placed on the reader. That restored the tie, so the reader was chosen for ever. | Those values stay until the set-up has its own. |
 | `trickles` | Requests went at 64 bytes for each 200 ms, and came up to 3 s late. Late answers kept the source from counting as silent. We first blamed spoiled stripes (`6ebc615e`), but it failed again. | A link whose window stays under 1 KiB for two sweeps is replaced. With the fault made longer, no get failed in nine runs; before, some did in four of six. |
 | `test_a_bad_copy_is_reported_and_fetched_anew_within_the_call[restore]` | The system, in 5 runs of 43 under load. A worker reported two bad copies. The owner dropped the first, and the next read waited for it while holding the second, which then proved bad too. That was answered "no source", and ended the prefix. | The worker is told to ask again. |
+| `test_a_request_costs_what_a_real_owners_does[views]` | Starved synthetic owners put twice as many requests into a frame. | It has the cores to itself. |
+| `test_a_rolling_restart_under_the_main_job` | [Saves were shed without need](bugs-261-263-saves-shed-without-need.md). It also fails with under one core, which its load fills. | The system; and it has the cores to itself. |

@@ -6,6 +6,8 @@ import os
 import subprocess
 import time
 
+import pytest
+
 from harness import BIN, KIB, payload, read, wait_until
 
 SECONDS = os.environ.get("POOLKV_ROLLING_SECONDS", 20)
@@ -16,6 +18,7 @@ def now():
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
+@pytest.mark.hogs_cores
 def test_a_rolling_restart_under_the_main_job(start_cluster, tmp_path):
     cluster = start_cluster()
     stores = cluster.connect_to_all()
