@@ -1,5 +1,72 @@
 # The main job, against its aims
 
+7286f35c with default settings took turns with memcached and with 58c6b336, which is from before the masters' new threads, [the credit for saves](credit.md) and the keepers.
+There were three rounds of `bench/main_job.py --stores poolkv-copies,memcached`, on a VM with 32 AMD EPYC cores and loopback.
+No run that ended had a wrong answer, and in the replays poolkv failed no request and refused no save.
+
+## The aims
+
+Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and `conversations-fast`. The baseline is 615c8e64, and its figures are [from another VM](#its-runs).
+
+| Aim | Result | |
+|---|---|---|
+| A restore's p99 is at most 0.4 of the best peer's, or 0.5 on the conversations | 0.52, 0.44, 0.80 of memcached's | **missed** |
+| Hits are 0.97 of an ideal LRU's | at least 0.992 | met |
+| And 1.15 on the conversations | 1.153 to 1.155 | met, narrowly |
+| 1.25 times memcached's bytes for a core-second, or 1.0 on the conversations | 0.81, 0.80, 0.70 | **missed** |
+| A save takes half the baseline's time | p50 0.67, 0.61, 0.93; p99 0.61, 0.58, 0.99, against slow runs of the baseline | **missed** |
+| A cold 256 KiB takes 3.5 times a bare copy | 4.06 | **missed** |
+| And 2.5 times after a `match` | 2.42 | met in two runs of three |
+| 32 MiB take 1.2 times | 1.56, or 1.24 after a `match` | **missed** |
+| A p99 of 1 ms up to 1 MiB, at a host's full rate | 1.6 ms for 256 KiB and 2.2 for 1 MiB, in two runs | **missed** |
+| The same from Python | In one earlier run on four cores of a busy machine, the p50 of a cold 256 KiB was 442 µs, or 269 after a `match`, and that of 32 MiB 7.5 ms | not measured here |
+| A prefix of 9 GB comes at 80% of the bare rate, and evicts nothing | [24 to 25 GB/s](long-restores.md#the-long-prefix), where bare TCP moved 21 | met at 45e6072c |
+| `fanout` is no worse | 67 ms on 8 hosts and 78 on 32; [the baseline](long-restores.md#the-crowd) 382 and 180 | met, for threads that share a client |
+| `flood` is no worse | | not measured |
+
+`flood` did not end within the 70 s that it was given, in either of two tries, and `python` broke off because NumPy was not installed. The knees, `local` and `under_faults.py`
+were last compared [at debe0950](#its-aims). memcached was [the best peer](honest-benchmarks.md#beside-all-three-peers) when all were tried, so the others did not run.
+[What stays missed, and why](long-restores.md#what-stays-missed-and-why) has the bottlenecks.
+
+## Every run
+
+| Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| `chat` | poolkv | 8.1, 7.8, 8.3 | 5.2, 5.1, 5.7 | 17.8, 17.1, 18.4 | 0.997, 0.998, 0.998 | 0.791, 0.808, 0.760 | 0.0, 0.1, 0.7 |
+| | 58c6b336 | 8.4, 7.7, 8.6 | 5.1, 5.2, 5.5 | 18.3, 18.4, 17.1 | 0.999, 0.998, 0.998 | 0.811, 0.806, 0.774 | 0.0, 0.0, 0.5 |
+| | memcached | 15.6, 15.6, 17.1 | 1.5, 1.4, 1.8 | 10.8, 10.0, 11.0 | 0.987, 0.994, 0.985 | 0.981, 1.055, 0.862 | 0.0, 0.0, 1.5 |
+| `agents-fast` | poolkv | 13.9, 13.2, 14.9 | 18.2, 17.6, 20.0 | 152, 132, 142 | 0.992, 1.001, 1.001 | 0.506, 0.527, 0.477 | 0.1, 0.1, 1.6 |
+| | 58c6b336 | 14.8, 12.9, 14.8 | 16.6, 16.4, 18.8 | 129, 116, 141 | 1.006, 0.997, 0.995 | 0.513, 0.536, 0.481 | 0.1, 0.0, 1.4 |
+| | memcached | 34.7, 31.4, 28.5 | 4.2, 3.6, 3.7 | 48.4, 43.9, 40.5 | 0.888, 0.896, 0.886 | 0.575, 0.632, 0.656 | 0.0, 0.0, 0.1 |
+| `conversations-fast` | poolkv | 6.1, 5.8, 5.9 | 16.7, 15.4, 15.9 | 70.5, 65.4, 64.1 | 1.154, 1.155, 1.153 | 0.101, 0.112, 0.108 | 0.0, 0.0, 0.2 |
+| | 58c6b336 | 5.6, 5.4, 8.7 | 15.3, 15.1, 19.3 | 56.0, 53.6, 77.3 | 1.132, 1.141, 1.116 | 0.108, 0.111, 0.088 | 0.1, 0.0, 12.8 |
+| | memcached | 7.4, 6.9, 7.4 | 2.9, 2.5, 2.8 | 22.2, 19.3, 20.9 | 1.050, 1.061, 1.044 | 0.150, 0.166, 0.154 | 0.0, 0.0, 0.2 |
+
+**Saves on the traces have become slower since 58c6b336.** The agents' p50 is 6 to 10% longer in each round. In the two quiet rounds a save's p99 is 14 to 18% longer on the agents and
+22 to 26% on the conversations, whose restores' p99 is 7 to 9% longer too. These runs do not say which change did it.
+
+| `fanout`, the last reader's wait in ms | 8 hosts, the median round | The worst | 32 hosts, the median round | The worst | Stolen, s |
+|---|---|---|---|---|---|
+| poolkv | 67, 63, 67 | 78, 75, 90 | 78, 81, 72 | 89, 99, 87 | 0, 2, 1 |
+| 58c6b336 | 429, 559, 527 | 602, 593, 640 | 239, 246, 196 | 299, 297, 332 | 1, 1, 14 |
+
+| `copies`, µs | Cold, p50 | p99 | Times bare | After a `match`, p50 | p99 | Times bare |
+|---|---|---|---|---|---|---|
+| 256 KiB | 456, 441, 396 | 764, 850, 674 | 4.05, 4.62, 4.06 | 240, 302, 284 | 484, 641, 711 | 2.42, 2.76, 1.99 |
+| 1 MiB | 653, 760, 666 | 1,026, 1,266, 1,110 | 2.27, 2.59, 2.25 | 423, 480, 517 | 666, 735, 801 | 1.46, 1.51, 1.74 |
+| 8 MiB | 1,683, 1,749, 1,765 | 2,220, 2,515, 2,187 | 2.25, 2.03, 2.26 | 1,356, 1,413, 1,544 | 2,059, 2,302, 2,313 | 1.74, 1.67, 1.67 |
+| 32 × 1 MiB | 3,531, 3,809, 3,793 | 5,358, 6,106, 5,390 | 1.56, 1.69, 1.52 | 2,892, 3,711, 2,957 | 4,243, 6,570, 4,342 | 1.24, 1.32, 1.20 |
+
+| `full-rate`, µs | Restore p50 | p99 | Save p50 | p99 |
+|---|---|---|---|---|
+| 256 KiB | 567, 608 | 1,585, 1,561 | 2,433, 2,679 | 4,637, 5,161 |
+| 1 MiB | 940, 940 | 2,220, 2,187 | 3,695, 3,760 | 5,947, 7,094 |
+
+A `match` of 16,000 keys took 15.2 and 18.5 ms at p50, and 22.9 and 30.7 at p99. In the second round 3 s were stolen during `copies` and 4 during `match`, and otherwise about none in these three cases.
+The third round ran out of time during `full-rate`.
+
+## Earlier, at debe0950
+
 debe0950 with default settings took turns with [the baseline](honest-benchmarks.md), 615c8e64 with the later benchmarks laid over it, and with memcached.
 The cases are those of `bench/main_job.py --stores poolkv-copies,memcached`, on a VM with 32 Zen 3 cores and loopback.
 No run that ended had a wrong answer, and poolkv failed no request and refused no save.
@@ -7,7 +74,7 @@ No run that ended had a wrong answer, and poolkv failed no request and refused n
 One of poolkv's three runs of `agents-knee` did not end within its limit of 35 s. That was a cold VM, and no hang: on another, with a longer limit,
 the runs took 45, 23 and 22 s.
 
-## The aims
+### Its aims
 
 Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and `conversations-fast`.
 
@@ -35,10 +102,7 @@ Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and 
 Time also ran out before `agents` and `conversations`, and before Valkey, Mooncake and the baseline at the knees. memcached was
 [the best peer](honest-benchmarks.md#beside-all-three-peers) on the three cases in which all were tried.
 
-[Since then](long-restores.md) the prefix has come at 25 GB/s, which meets its aim, and `fanout`'s cost has been cut. From Python, in one run on four cores of a busy machine, a cold 256 KiB took
-442 µs at the median and 269 after a `match`, and 32 MiB took 7.5 ms.
-
-## Every run
+### Its runs
 
 | Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
 |---|---|---|---|---|---|---|---|
