@@ -24,7 +24,7 @@ Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and 
 | `fanout` is no worse | 67 ms on 8 hosts and 78 on 32; [the baseline](long-restores.md#the-crowd) 382 and 180 | met, for threads that share a client |
 | `flood` is no worse | | not measured |
 
-`flood` did not end within the 70 s that it was given, in either of two tries, and `python` broke off because NumPy was not installed. The knees, `local` and `under_faults.py`
+`flood` replays 40 s more than once, so the 70 s that it was given were too few, and `python` broke off because NumPy was not installed. The knees, `local` and `under_faults.py`
 were last compared [at debe0950](#its-aims). memcached was [the best peer](honest-benchmarks.md#beside-all-three-peers) when all were tried, so the others did not run.
 [What stays missed, and why](long-restores.md#what-stays-missed-and-why) has the bottlenecks.
 
