@@ -19,12 +19,12 @@ Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and 
 | And 2.5 times after a `match` | 2.42 | met in two runs of three |
 | 32 MiB take 1.2 times | 1.56, or 1.24 after a `match` | **missed** |
 | A p99 of 1 ms up to 1 MiB, at a host's full rate | 1.6 ms for 256 KiB and 2.2 for 1 MiB, in two runs | **missed** |
-| The same from Python | In one earlier run on four cores of a busy machine, the p50 of a cold 256 KiB was 442 µs, or 269 after a `match`, and that of 32 MiB 7.5 ms | not measured here |
+| The same from Python, in three runs at f319552a | p50 of a cold 256 KiB 537, 544, 531 µs, or 380, 387, 360 after a `match`; 32 MiB 5.8, 5.2, 6.0 ms; the p99 at the full rate 1.9, 1.7, 1.9 ms for 256 KiB, and 3.4, 3.0, 3.4 for 1 MiB | **missed** |
 | A prefix of 9 GB comes at 80% of the bare rate, and evicts nothing | [24 to 25 GB/s](long-restores.md#the-long-prefix), where bare TCP moved 21 | met at 45e6072c |
 | `fanout` is no worse | 67 ms on 8 hosts and 78 on 32; [the baseline](long-restores.md#the-crowd) 382 and 180 | met, for threads that share a client |
 | `flood` is no worse | | not measured |
 
-`flood` replays 40 s more than once, so the 70 s that it was given were too few, and `python` broke off because NumPy was not installed. The knees, `local` and `under_faults.py`
+`flood` replays 40 s more than once, so the 70 s that it was given were too few. The knees, `local` and `under_faults.py`
 were last compared [at debe0950](#its-aims). memcached was [the best peer](honest-benchmarks.md#beside-all-three-peers) when all were tried, so the others did not run.
 [What stays missed, and why](long-restores.md#what-stays-missed-and-why) has the bottlenecks.
 
