@@ -23,12 +23,14 @@ TOURS = ["processes", "network", "disks"]
 @pytest.fixture(scope="module")
 def runs(request, build, tmp_path_factory):
     """The scenarios mostly wait, so they run side by side."""
+    # Pytest changes the environment between tests, and an `exec` that reads it just then fails.
+    environment = os.environ.copy()
 
     def run(name: str, record: Path):
         command = [sys.executable, "-m", "faults", "run", record, "--build", build]
         command += ["--scenario", name, "--seconds", "0"]
         return subprocess.run(
-            command, cwd=Path(__file__).parents[1], capture_output=True, text=True
+            command, cwd=Path(__file__).parents[1], env=environment, capture_output=True, text=True
         )
 
     chosen = [item for item in request.session.items if item.module is request.module]
