@@ -2,8 +2,8 @@
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT deploy)
 install(DIRECTORY grafana prometheus DESTINATION share/poolkv COMPONENT deploy
         PATTERN "*_test.yml" EXCLUDE)
-install(FILES ../docs/operations.md ../docs/security.md ../docs/upgrades.md ../LICENSE
-        DESTINATION share/doc/poolkv COMPONENT deploy)
+install(DIRECTORY ../docs/ DESTINATION share/doc/poolkv COMPONENT deploy)
+install(FILES ../LICENSE DESTINATION share/doc/poolkv COMPONENT deploy)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The poolkv authors")

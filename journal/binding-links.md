@@ -8,7 +8,7 @@ writer's address, so one forged note kept it in the fleet after it had given the
 
 ## What was chosen
 
-[security.md](../docs/security.md) has the rules. These were the alternatives:
+[security.md](../docs/operating/security.md) has the rules. These were the alternatives:
 
 | Option | Why not |
 |---|---|

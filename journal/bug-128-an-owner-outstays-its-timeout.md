@@ -1,6 +1,6 @@
 # Bug 128: an owner outstays its drain timeout
 
-**Found by** a reading of [the list of promises](../docs/promises.md) against the code.
+**Found by** a reading of [the list of promises](../tests/promises.md) against the code.
 
 **Closed: this is what is promised.** It is the price of the fix of [bug 2](bug-02-upgrade-loses-values.md). Promise O5 was wrong, and now says so.
 

@@ -1,6 +1,6 @@
 # Bug 129: Kubernetes stops all unready owners together
 
-**Found by** a reading of [the list of promises](../docs/promises.md) against the code.
+**Found by** a reading of [the list of promises](../tests/promises.md) against the code.
 
 **Open.** No answer is wrong, and no pinned value is lost. It is what remains of [bug 57](bug-57-all-owners-stop-at-once.md), and breaks promise K3.
 

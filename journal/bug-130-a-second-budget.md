@@ -1,6 +1,6 @@
 # Bug 130: a client that copies can hold two thirds of a pool
 
-**Found by** a reading of [the list of promises](../docs/promises.md) against the code.
+**Found by** a reading of [the list of promises](../tests/promises.md) against the code.
 
 **Open.** No answer is wrong, and no value is lost. It is the price of letting [copies go on with a full budget](bug-copies-with-a-full-budget.md), and breaks promise C3.
 

@@ -1,6 +1,6 @@
 # Bug 131: a daemon exits with 1 at its start
 
-**Found by** a reading of [the list of promises](../docs/promises.md) against the code.
+**Found by** a reading of [the list of promises](../tests/promises.md) against the code.
 
 **Closed: this is what is promised.** Promise O12 allowed only 2 and 3, and now also has 1, for a machine that fails its daemon.
 

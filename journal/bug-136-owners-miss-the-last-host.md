@@ -17,4 +17,4 @@ The status called them silent, and the obvious remedy, a restart with the new ad
 **The cost.** None while a master answers. The file must stay readable to the owner.
 
 **What is left, and why.** To come back by itself the owner would have to be told. A retired master could stay until every owner has the news, but one dead owner would keep it for good, and a host that has died cannot stay.
-Other owners could tell it, but not if all were struck, and [addresses come from the masters alone](../docs/security.md#data-links). Masters could call silent owners, which needs a new kind of link. None of these was built.
+Other owners could tell it, but not if all were struck, and [addresses come from the masters alone](../docs/operating/security.md#data-links). Masters could call silent owners, which needs a new kind of link. None of these was built.

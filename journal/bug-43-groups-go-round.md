@@ -44,7 +44,7 @@ The cost is that an overworked leader stays for up to 30 s, even if it is cut of
 
 **What is left.** A starved leader still hands over if most of its peers have had two good seconds, and so does one that owners find late before it counts as starved or overworked. A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
 a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.
-Nothing was tried against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).
+Nothing was tried against the leases that are lost at the full rate ([scaling](scaling.md)).
 
 **The fifth fix** is [lanes](lanes.md#starved-masters), with link threads at the usual priority and laps that count recurring stalls. The test now first waits for the groups to go back to their places:
 it had counted those moves as changes of leader. We took its mark away too soon: of ten runs in a row on five cores of a busy VM, six passed.

@@ -7,7 +7,7 @@ No answer was wrong, and no value was lost.
 **How it showed.** In a storm of faults on four masters, one lost its disk and a second restarted before the first had a successor. The other two ran
 throughout. No group had a leader 75 s later, and the status asked for `poolkv recover --without`. The documents gave that case only for a majority of restarts.
 
-**The cause.** A restarted replica [gets its floor](../docs/consensus.md#coming-back) from a commit without it, or from every voter. Two of four commit nothing,
+**The cause.** A restarted replica [gets its floor](../docs/internals/consensus.md#coming-back) from a commit without it, or from every voter. Two of four commit nothing,
 and the lost disk never answers. An empty disk used to stand in for it, until the fix of [bug 15](bug-15-empty-disk-gives-up.md). The same goes for three of six.
 
 **What was tried.** Every quorum of three has one of the two that never restarted, so their word alone seemed to do for a floor. It does not. A trial model in Spin had
@@ -15,7 +15,7 @@ four replicas, two restarts and elections only, and asked that no term have two 
 
 - **Just after a change of voters, with one old disk.** D has been added to A, B and C, and A does not know that this is committed. A wins a term with B's vote alone, which is a
   quorum of three. B comes back from a backup, takes its floor from C and D, who know nothing of that term, and votes in it again. That is within the promises, so
-  a stop would have become a lost write. The two must therefore know that the change is [sealed](../docs/consensus.md#moves), and today only a leader knows that.
+  a stop would have become a lost write. The two must therefore know that the change is [sealed](../docs/internals/consensus.md#moves), and today only a leader knows that.
 - **With two old disks.** A candidate still counts the votes that both have forgotten. That is within the promises for six voters, and four survive it today.
   A leader forgets a master's acknowledgements when it hears of a new run, but a candidate keeps its votes. With candidates that give up then, this error went, and the first stayed.
 

@@ -58,7 +58,7 @@ was built with assertions, could break with any release, and ruled out the stabl
 
 What that gave up is one case: the caller makes a memoryview (with `memoryview()`, a slice or a cast), gives that very
 object to a consumer that keeps no export, and releases it. The tensor then holds no lease, like a bare address, and
-[the guide](../docs/python.md#what-the-client-cannot-protect) says so. The same code leaves a tensor on freed memory
+[the guide](../docs/using/python.md#what-the-client-cannot-protect) says so. The same code leaves a tensor on freed memory
 with a `bytearray` or an `mmap`. NumPy is not affected, since it keeps an export or the memoryview's `obj`.
 
 That copy used to be reserved within the budget, for all slots at once, so half a budget of slots

@@ -39,7 +39,7 @@ The price is replicated state: the tombstones of the last 100 ms or so, and one 
 
 ## Holes found before any code ran
 
-The Spin models were written from the first draft of docs/protocol.md, and found eight places where
+The Spin models were written from the first draft of docs/internals/protocol.md, and found eight places where
 its words allowed a stale read or a false refusal. The two least obvious:
 
 - A fenced owner leaves the roster, but its workers may go on hitting until its lease runs out. A new

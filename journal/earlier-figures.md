@@ -47,7 +47,7 @@ Mooncake refused 0.9 to 1% of its puts, and the others none. What keeps poolkv f
 the cost of waking threads, and the masters alone take over a fifth of the time: see
 [wake-ups](wake-ups.md). That weighs less as the load rises. At 4.2 the ratio was 1.46, in one run each.
 
-![p99 against load on chat](../docs/images/p99-chat.svg)
+![p99 against load on chat](images/p99-chat.svg)
 
 One run each. A row in italics did not keep up.
 
@@ -94,7 +94,7 @@ At load 81, which is 70% of Redis's knee and beyond Mooncake's:
 poolkv's p99 is set by its longest prefixes, of up to 200 MiB or so, and Redis, with under half the hits, has far fewer
 bytes to restore.
 
-![p99 against load on the trace](../docs/images/p99-trace.svg)
+![p99 against load on the trace](images/p99-trace.svg)
 
 | Store | Load | p50, ms | p99, ms | Byte hits | GB per core-second |
 |---|---|---|---|---|---|

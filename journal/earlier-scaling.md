@@ -75,7 +75,7 @@ the failed master's shards in those five seconds, which are most chains.
 | killed | now | 72, 74, 65 | 51, 42, 45 | 175, 227, 155 | 434, 5,889, 3,900 |
 | stopped | now | 49, 46, 47 | 53, 44, 33 | 122, 126, 141 | 35, 0, 33 |
 
-So no lookup waits for the election. Saves do, for up to 1.1 s. [performance.md](../docs/performance.md#a-machine-fails) has the same for real owners.
+So no lookup waits for the election. Saves do, for up to 1.1 s. [performance.md](performance.md#a-machine-fails) has the same for real owners.
 
 ## Past the knee
 
@@ -96,7 +96,7 @@ poolkv-bench control --owners 2000 --masters 5 --duration 4 --load 0.3
 | The full rate from 2,000 owners | before | 819, 784, 576 | 0 | 118,320, 140,112, 191,334 | | |
 | | now | 1,187, 1,158, 1,104 | 115, 173, 217 of 300 | 0, 45, 1,153 | | |
 
-An overload now costs [saves first](../docs/protocol.md#overload), and no leader changed in any of the newer runs in this table. But it can still
+An overload now costs [saves first](../docs/internals/protocol.md#overload), and no leader changed in any of the newer runs in this table. But it can still
 feed itself. Masters that are short of cores can [change leaders](bug-43-groups-go-round.md), and each change ends the owners' leases on
 that shard and brings more lookups. [The runs on separate machines](#on-separate-machines) show that.
 

@@ -4,7 +4,7 @@
 three links' queues from core to core. The consensus thread did every shard's chores and waited for its entries, so link threads were given a lower priority to protect it. Starved masters then
 answered their owners too late ([bug 43](bug-43-groups-go-round.md)).
 
-**The choice** is in [architecture.md](../docs/architecture.md#a-masters-threads). A lane is only a short cut: whatever a link thread cannot answer goes to the writer, which runs the leader's code as it was.
+**The choice** is in [architecture.md](../docs/internals/architecture.md#a-masters-threads). A lane is only a short cut: whatever a link thread cannot answer goes to the writer, which runs the leader's code as it was.
 
 ## Decided by argument
 
@@ -20,7 +20,7 @@ answered their owners too late ([bug 43](bug-43-groups-go-round.md)).
 ## At the full rate
 
 `poolkv-bench control --owners 600 --masters 5`, with 2 million keys, on a quiet VM with 32 cores. The masters have 19, and the synthetic owners fill the other 13. Lanes are at 36d86047, before
-chains were asked in one message. **Each row is one run** of 5 or 10 s. [scaling.md](../docs/scaling.md) has the final figures.
+chains were asked in one message. **Each row is one run** of 5 or 10 s. [scaling.md](scaling.md) has the final figures.
 
 | | Saves refused | Lookup p50, p99, ms | The masters' cores: links, writers, consensus |
 |---|---|---|---|

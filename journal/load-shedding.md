@@ -6,7 +6,7 @@ leases. And it refused the wrong thing: a save costs all five masters a commit a
 a few microseconds.
 
 Figures are from `poolkv-bench control --owners 600 --masters 5` at the full rate, one run of 4 to 8 s each, with quorum reads
-already on a budget. "One machine" is a VM of 32 cores on which that rate is a little past the knee. [docs/scaling.md](../docs/scaling.md)
+already on a budget. "One machine" is a VM of 32 cores on which that rate is a little past the knee. [journal/scaling.md](scaling.md)
 has the final figures.
 
 ## What to measure
@@ -15,7 +15,7 @@ has the final figures.
 |---|---|
 | A link of their own for renewals | They must arrive behind revocations, so the order would have to be rebuilt across two links. Not built. |
 | A queue of reads in the master, which renewals pass | It was there before masters had threads. The wait is in the sockets, ahead of any such queue. |
-| The owner's round trip | It cannot tell a busy master from a slow network or a busy owner. It [gathers frames](../docs/protocol.md) by it, which refuses nothing. |
+| The owner's round trip | It cannot tell a busy master from a slow network or a busy owner. It [gathers frames](../docs/internals/protocol.md) by it, which refuses nothing. |
 | **A link thread's lap** | It is the very time that a renewal waits, whatever the machine, and only the master needs to know it. |
 
 The share of saves rides on `Renewed`, so it costs no message, and the message `Delayed` is gone. That one let an owner have one write on

@@ -7,7 +7,7 @@ threads were saturated, and a lookup took 48 ms at p50.
 
 Unless they say otherwise, figures are from `poolkv-bench control --owners 600 --masters 5` with 2 to 4 million
 keys, one run of 3 to 5 s each, on a VM with 32 virtual cores of an EPYC of the Milan generation. The masters and the
-synthetic owners share those cores. A lookup's time is that of its whole chain. [docs/scaling.md](../docs/scaling.md)
+synthetic owners share those cores. A lookup's time is that of its whole chain. [journal/scaling.md](scaling.md)
 has the final figures.
 
 ## How to divide the work

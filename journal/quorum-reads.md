@@ -15,7 +15,7 @@ being evicted could not be called missing until that owner's lease had run out.
 | Faster elections | The promises that make a leader's lease safe take 400 ms. Shorter ones mean false elections, each of which voids all grants. |
 
 **The choice.** The owner asks the leader as before, and a majority only when the leader is late.
-[protocol.md](../docs/protocol.md#quorum-reads) has the rules. A restore stops at a key that is being evicted, and so
+[protocol.md](../docs/internals/protocol.md#quorum-reads) has the rules. A restore stops at a key that is being evicted, and so
 does an engine's lookup. That claims nothing, so it needs nobody's confirmation.
 
 ## What the followers pay
@@ -84,7 +84,7 @@ The report lists the slowest restores with the time of their lookups, which told
   250 ms now counts as a failure from its start.
 
 The replayer had a fault of its own: a worker held a restore back until its earlier save of the same keys had ended, which no
-engine does. [performance.md](../docs/performance.md#a-machine-fails) has the final figures.
+engine does. [performance.md](performance.md#a-machine-fails) has the final figures.
 
 ## The cap on readers
 
@@ -110,7 +110,7 @@ Another pair of runs gave 113 ms against 86 at 649951d. [A later look](stampede.
 ## Under overload
 
 With 600 owners, the masters collapse past their knee and owners lose leases, which they did not at 649951d
-([scaling.md](../docs/scaling.md)). Two guesses at the cause were built, and each was run three times in turn with the version
+([scaling.md](scaling.md)). Two guesses at the cause were built, and each was run three times in turn with the version
 before it, by `poolkv-bench control --owners 600 --masters 5 --load 0.5 1 --duration 3`. The machines were noisy, and on them
 every version collapsed at half the rate already. These are the ranges at that rate.
 

@@ -7,10 +7,10 @@ had no bound at all: a get whose sources failed tried again every 20 ms.
 
 Unless they say otherwise, figures are from `poolkv-bench control --owners 600 --masters 5`, one run each, on VMs with 32 cores
 of an EPYC of the Milan generation. The benchmark fills such a machine at half the rate, and its neighbours add much noise, so
-only large differences mean anything. [docs/scaling.md](../docs/scaling.md) has the final figures.
+only large differences mean anything. [journal/scaling.md](scaling.md) has the final figures.
 
 **The choice** (`d74c752`) is a token bucket that first attempts fill, as in gRPC's retry throttling. One class serves lookups
-and pulls, and [protocol.md](../docs/protocol.md#retry-budgets) has its rules. It replaced the bound on open rounds, with its set of
+and pulls, and [protocol.md](../docs/internals/protocol.md#retry-budgets) has its rules. It replaced the bound on open rounds, with its set of
 unheard rounds and its queue of keys that were held back.
 
 | Weighed | Why not |

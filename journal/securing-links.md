@@ -16,7 +16,7 @@ The CPU figures are steadier than the waits.
 | `remote --only wire`: both owners' CPU for a get of 1 MiB | 1.0 ms | 2.4–2.6 ms |
 
 Encryption halves the work that a core does, so it is off unless asked for, and
-[security.md](../docs/security.md) says what that leaves open. Kernel TLS was not tried. Control links
+[security.md](../docs/operating/security.md) says what that leaves open. Kernel TLS was not tried. Control links
 are always encrypted; their share was not measured.
 
 **A certificate for each role**, not one for the fleet: a GPU host that is broken into cannot join

@@ -3,7 +3,7 @@
 **The problem.** The first design ([allocator](allocator.md), [eviction](eviction.md), [placement](placement.md))
 held on the traffic that it was built on, and failed on new traffic. On coding agents' chains it hit 47% where an
 ideal LRU hits 58%. Floods of long chains in a new block size took a put's p99 to 1.1 s, and cost a seventh of the
-hits. [docs/space.md](../docs/space.md) describes what replaced it. Hits below are against the ideal LRU's.
+hits. [docs/internals/space.md](../docs/internals/space.md) describes what replaced it. Hits below are against the ideal LRU's.
 
 ## Where the hits went
 

@@ -28,4 +28,4 @@ the 850 a second with which they warm their links. That is the price of certific
 
 **Wrong guess: that 10 ms would do.** One trial had 96 failed pulls, but six more runs had 735 to 2,721, and two of them had 11 and 123 short restores. By our reading of the code, a
 read that had the leader's answer could join a fetch that a quorum had begun for another read, and fail with it a second time. Such a fetch now goes on with the leader's sources.
-We had tried that earlier and dropped it, since it saved no failed pulls. [performance.md](../docs/performance.md#fan-out) has the final figures.
+We had tried that earlier and dropped it, since it saved no failed pulls. [performance.md](performance.md#fan-out) has the final figures.

@@ -15,8 +15,8 @@ value to come back. We went through its changes and its notes for bugs that 3b8f
 | Renewals passed a queue of reads, and late heartbeats took a second link, so fewer leases were lost. | Not brought over: it rebuilt the masters' front end, and still lost thousands of leases on separate machines. [One cause](bug-lap-overruns-within-a-frame.md) is fixed here, and the rest belongs to [bug 43](bug-43-groups-go-round.md). |
 
 **The collapse can happen here.** There, one run of three at load 18 had a restore's median at 1.8 s. The same command gives 0.8 to 1.1 s at 3b8f549 and 0.9 to 3.2 s now,
-[in every run](../docs/cost-of-fixes.md#the-main-job), on another machine. No answer was wrong. That load is far more than the machine can serve, and we have not
+[in every run](cost-of-fixes.md#the-main-job), on another machine. No answer was wrong. That load is far more than the machine can serve, and we have not
 looked at how it recovers.
 
 **The masters' growth in memory did not happen here.** There it was from 13.4 to 17.8 GB at the full rate, and 15.4 GB after 30 s already. In six runs of two minutes,
-3b8f549 and 0207d3b both [ended at 13.0 to 13.2 GB](../docs/cost-of-fixes.md#the-masters).
+3b8f549 and 0207d3b both [ended at 13.0 to 13.2 GB](cost-of-fixes.md#the-masters).

@@ -98,7 +98,7 @@ wake-up, and were not built:
 
 What is left is not to sleep. With `--spin`, the threads on that path poll for a while first. It
 costs up to five cores in an owner, so it is off unless asked for.
-[performance.md](../docs/performance.md#remote-gets) has the figures for both.
+[performance.md](performance.md#remote-gets) has the figures for both.
 
 ## Polling only while an answer is due
 

@@ -2,7 +2,7 @@
 
 **The problem.** A restore took room for its whole prefix at once. On the agent trace it waited 9 to 13 ms for
 evictions at p99, and ended saved values for room that it needed for a millisecond. Hits were 0.94 to 0.97 of the ideal
-LRU's. The window was built in `26a0ce5`, whose docs/space.md describes it. It ends the waits and gains hits, but **in
+LRU's. The window was built in `26a0ce5`, whose docs/internals/space.md describes it. It ends the waits and gains hits, but **in
 small pools a long restore is slower than before**, and the aim of 1.02 on the agent trace is missed.
 
 So the next commit but one takes it out again, and **the system has no window today**. Reverting that commit brings it back.

@@ -1,4 +1,4 @@
-"""Draws the chart from the reports in docs/results, whose README.md has the commands."""
+"""Draws the chart from the reports in journal/first-comparison."""
 
 import argparse
 import re
@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from html import escape
 from pathlib import Path
 
-DOCS = Path(__file__).resolve().parents[2] / "docs"
+DOCS = Path(__file__).resolve().parents[2] / "journal/first-comparison"
 STORES = {
     "poolkv-copies": "poolkv, copying",
     "valkey": "Valkey",
@@ -89,12 +89,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("commit", help="at which both reports were made")
     commit = parser.parse_args().commit
-    panels = [vllm_panel((DOCS / "results/bench-vllm.md").read_text())]
-    panels += store_panels((DOCS / "results/compare.txt").read_text())
+    panels = [vllm_panel((DOCS / "bench-vllm.md").read_text())]
+    panels += store_panels((DOCS / "compare.txt").read_text())
     caption = (
         f"make bench-vllm and make compare at {commit}: medians of three runs, on one machine."
     )
-    (DOCS / "images/comparison.svg").write_text(chart(panels, caption))
+    (DOCS / "comparison.svg").write_text(chart(panels, caption))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Times vLLM's servers on a pretrained model, with each cache in turn. See docs/vllm.md.
+"""Times vLLM's servers on a pretrained model, with each cache in turn. See docs/using/vllm.md.
 
 make bench-vllm
 """

@@ -1,4 +1,7 @@
-"""Times the digest of one rank's share of a Llama of 70 billion parameters. See docs/weights.md."""
+"""Times the digest of one rank's share of a Llama of 70 billion parameters.
+
+See docs/using/weights.md.
+"""
 
 import argparse
 import time

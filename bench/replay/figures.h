@@ -5,7 +5,7 @@
 
 namespace poolkv::bench {
 
-// Adds every figure that docs/benchmark.md lists to the report. A pinned value that is not found
+// Adds every figure that bench/README.md lists to the report. A pinned value that is not found
 // is a wrong answer only if the store `keeps_pins` and the trace ended fewer than R owners.
 void add_figures(const Trace& trace, const Recording& recording, StoreShape shape, bool keeps_pins,
                  Report& report);

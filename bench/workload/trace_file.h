@@ -17,7 +17,7 @@ struct TraceDefaults {
   uint64_t seed = 1;
 };
 
-// Reads JSON lines in either format of docs/benchmark.md. The trace's time starts at its first
+// Reads JSON lines in either format of bench/README.md. The trace's time starts at its first
 // line.
 Result<Trace> parse_trace(std::istream& lines, const TraceDefaults& defaults);
 Result<Trace> read_trace(const std::string& path, const TraceDefaults& defaults);

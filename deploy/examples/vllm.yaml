@@ -1,5 +1,6 @@
-# vLLM servers that share their prefixes through the owners of their nodes. docs/kubernetes.md says
-# how to make the image. The tests run this pod's mounts and groups, but not vLLM or a GPU.
+# vLLM servers that share their prefixes through the owners of their nodes.
+# docs/operating/kubernetes.md says how to make the image.
+# The tests run this pod's mounts and groups, but not vLLM or a GPU.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

@@ -1,4 +1,4 @@
-# docs/operations.md says what to do at each of these.
+# docs/operating/alerts.md says what to do at each of these.
 groups:
   - name: poolkv
     rules:

@@ -1,4 +1,4 @@
-// Why groups have no leader. See docs/operations.md.
+// Why groups have no leader. See docs/operating/disasters.md.
 #pragma once
 
 #include <set>

@@ -19,7 +19,7 @@ right disks can be put back, do that instead: `poolkv status` says which are mis
   5. Only if most masters now have other addresses, or are left out: give the owners the new
      --masters, and restart them.
 
-docs/kubernetes.md has the same steps for the Helm chart.
+docs/operating/kubernetes.md has the same steps for the Helm chart.
 )";
 
 struct RecoveryFlags {

@@ -1,5 +1,6 @@
 // What eviction goes by. Owners count how soon values of each class are used again, the root adds
-// up the counts, and every owner gets the same plan back. All of it is a hint: see docs/space.md.
+// up the counts, and every owner gets the same plan back. All of it is a hint: see
+// docs/internals/space.md.
 #pragma once
 
 #include <algorithm>

@@ -54,7 +54,7 @@ class Fleet:
 
     def follow(self, heading: str) -> str:
         """Runs a section of the guide."""
-        blocks = code_blocks("docs/kubernetes.md", heading)
+        blocks = code_blocks("docs/operating/kubernetes.md", heading)
         script = "".join(text for language, text in blocks if language == "sh")
         environment = self.api.environment | {"PATH": f"{BIN}:{self.api.environment['PATH']}"}
         return shell("bash", "-euc", script, cwd=self.folder, env=environment)
@@ -157,7 +157,9 @@ def fleet(api, nodes, scratch):
     folder = scratch / "operator"
     (folder / "build").mkdir(parents=True)
     ((_, text),) = [
-        each for each in code_blocks("docs/kubernetes.md", "Found a fleet") if each[0] == "yaml"
+        each
+        for each in code_blocks("docs/operating/kubernetes.md", "Found a fleet")
+        if each[0] == "yaml"
     ]
     values = yaml.safe_load(text)
     values["owners"]["pool"] = "256Mi"

@@ -61,7 +61,7 @@ def test_the_package_upgrades_a_running_fleet_and_takes_it_back(
         machine.run("poolkv", "put", "key", "-", "--pin", "--socket=/srv/o0.sock", input="kept")
 
         assert "one at a time" in install(current_package(), image)
-        assert (image.root / "usr/share/doc/poolkv/upgrades.md").exists()
+        assert (image.root / "usr/share/doc/poolkv/operating/upgrades.md").exists()
         check_masters_speak(10)
         restart_in_turn()
         check_masters_speak(11)

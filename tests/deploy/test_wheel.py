@@ -39,5 +39,5 @@ def test_vllm_is_configured_everywhere_as_on_the_page_that_its_own_tests_read():
         del found["kv_connector_extra_config"]["socket"]
         return found
 
-    assert settings("README.md") == settings("docs/vllm.md")
-    assert settings("deploy/examples/vllm.yaml") == settings("docs/vllm.md")
+    assert settings("README.md") == settings("docs/using/vllm.md")
+    assert settings("deploy/examples/vllm.yaml") == settings("docs/using/vllm.md")

@@ -1,4 +1,4 @@
-"""Every node is restarted in turn, as docs/operations.md says, while the main job runs."""
+"""Every node is restarted in turn, as docs/operating/changes.md says, during the main job."""
 
 import itertools
 import json

@@ -48,7 +48,7 @@ def test_alerts_and_dashboard_use_metrics_that_promtool_accepts(cluster):
     dashboard = (ROOT / "deploy/grafana/dashboard.json").read_text()
     served = set(re.findall(r"^poolkv_\w+", "".join(pages), re.MULTILINE))
     assert set(re.findall(r"poolkv_\w+", alerts + dashboard)) <= served
-    runbook = (ROOT / "docs/operations.md").read_text()
+    runbook = (ROOT / "docs/operating/alerts.md").read_text()
     names = re.findall(r"alert: (\w+)", alerts)
     assert all(name in runbook for name in names)
     cases = (ROOT / "deploy/prometheus/alerts_test.yml").read_text()

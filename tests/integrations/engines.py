@@ -17,7 +17,7 @@ LMCACHE = [sys.executable, "-m", "lmcache.cli.main"]
 
 def documented_json(engine: str) -> list[dict]:
     """Of each command on the engine's page."""
-    page = (ROOT / "docs" / f"{engine}.md").read_text()
+    page = (ROOT / "docs/using" / f"{engine}.md").read_text()
     return [*map(json.loads, re.findall(r"'(\{.*?\})'", page, re.DOTALL))]
 
 

@@ -1,4 +1,4 @@
-"""What each party is given, and what is kept from it: the table in docs/security.md."""
+"""What each party is given, and what is kept from it: the table in docs/operating/security.md."""
 
 import grp
 import os
@@ -73,7 +73,7 @@ def test_a_masters_disk_has_a_keys_digest_and_neither_the_key_nor_its_value(pair
 
 
 def test_the_guide_gives_a_masters_key_to_a_user_that_no_owner_runs_as():
-    guide, users = (ROOT / "docs/operations.md").read_text(), set()
+    guide, users = (ROOT / "docs/operating/install.md").read_text(), set()
     for role in ("master", "owner"):
         unit = (ROOT / f"deploy/systemd/poolkv-{role}.service").read_text()
         user = re.search(r"^User=(\S+)$", unit, re.M)[1]
@@ -83,7 +83,7 @@ def test_the_guide_gives_a_masters_key_to_a_user_that_no_owner_runs_as():
 
 
 def test_every_row_of_the_table_names_tests_that_exist():
-    section = (ROOT / "docs/security.md").read_text().split("\n## ")[1]
+    section = (ROOT / "docs/operating/security.md").read_text().split("\n## ")[1]
     rows = re.findall(r"^\| An? .*\| (.*) \|$", section, re.M)
     paths = [path for kind in ("test_*.py", "*_test.cc") for path in (ROOT / "tests").rglob(kind)]
     tests = "".join(path.read_text() for path in paths)

@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains how to found a fleet, and how to run it.
+# docs/operating/kubernetes.md explains how to found a fleet, and how to run it.
 
 # If true, the release only formats the masters' volumes, and runs no fleet. Give it to a fleet's
 # first `helm install`, and then upgrade with false.
@@ -33,7 +33,7 @@ credentials:
 clusterDomain: cluster.local
 
 masters:
-  count: 3  # Each needs a node of its own. docs/scaling.md says how many, and how large.
+  count: 3  # Each needs a node of its own. journal/scaling.md says how many, and how large.
   storage: 20Gi
   storageClass: ""  # By default, the cluster's.
   # Enough for 600 hosts at their full rate. Two cores will do for up to 60.

@@ -11,8 +11,9 @@ from importlib import import_module
 from packaging.specifiers import SpecifierSet
 from packaging.version import InvalidVersion, Version
 
-# Widen one only after `make test-integrations` has passed on the new version. docs/python.md lists
-# them too. LMCache and SGLang bring new features with the third number, and vLLM only fixes.
+# Widen one only after `make test-integrations` has passed on the new version.
+# docs/using/python.md lists them too.
+# LMCache and SGLang bring new features with the third number, and vLLM only fixes.
 KNOWN_VERSIONS = {
     "lmcache": "==0.5.7.*",
     "sglang": "==1.0.1.*",

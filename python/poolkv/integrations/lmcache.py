@@ -1,4 +1,4 @@
-"""A connector for LMCache's `native_plugin` L2 adapter. See docs/lmcache.md."""
+"""A connector for LMCache's `native_plugin` L2 adapter. See docs/using/lmcache.md."""
 
 from __future__ import annotations
 
@@ -94,8 +94,8 @@ class PoolKVConnector:
             self._has_refused = True
             _log.error(
                 "poolkv cannot name the weights behind keys such as %s, and neither stores nor "
-                "loads them. Give vLLM the NamedLMCacheConnector of docs/lmcache.md, and leave "
-                "LMCache's --hash-algorithm at blake3",
+                "loads them. Give vLLM the NamedLMCacheConnector of docs/using/lmcache.md, and "
+                "leave LMCache's --hash-algorithm at blake3",
                 unnamed[0],
             )
         return not unnamed

@@ -1,4 +1,4 @@
-"""A storage backend for SGLang's HiCache. See docs/sglang.md."""
+"""A storage backend for SGLang's HiCache. See docs/using/sglang.md."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""A secondary tier for vLLM's offloading connector. See docs/vllm-tier.md."""
+"""A secondary tier for vLLM's offloading connector. See docs/using/vllm-tier.md."""
 
 from __future__ import annotations
 

@@ -38,7 +38,7 @@ struct Demand {
 };
 
 // Decides where in the pool each block lies, and which blocks go. No I/O, and never the bytes.
-// docs/space.md explains it.
+// docs/internals/space.md explains it.
 class Space {
  public:
   Space(uint64_t pool_bytes, BlockUsage& usage);

@@ -1,4 +1,4 @@
-"""What docs/operations.md and docs/security.md tell an operator to do, done as they say.
+"""What the pages of docs/operating tell an operator to do, done as they say.
 
 None of these is given an excuse for a lost value, not even where an owner's pool goes.
 """

@@ -1,4 +1,4 @@
-"""A rolling upgrade from release 0.1, as docs/upgrades.md has it. It may lose no value."""
+"""The rolling upgrade from release 0.1 of docs/operating/upgrades.md. It may lose no value."""
 
 from collections.abc import Iterator
 from pathlib import Path

@@ -1,4 +1,7 @@
-"""A V1 connector that moves blocks between the pool and vLLM's paged KV cache. See docs/vllm.md."""
+"""A V1 connector that moves blocks between the pool and vLLM's paged KV cache.
+
+See docs/using/vllm.md.
+"""
 
 from poolkv.integrations._versions import require_known_version
 

@@ -18,7 +18,7 @@ from poolkv.integrations._cache import Block, BlockCache, Deadline, Name
 
 
 class Outcome(StrEnum):
-    """Whether a request began from a hit in the pool, and if not, why. See docs/vllm.md."""
+    """Whether a request began from a hit in the pool, and if not, why. See docs/using/vllm.md."""
 
     HIT = auto()
     NOT_NEEDED = auto()

@@ -4,8 +4,8 @@
 
 namespace poolkv::master {
 
-// Makes the one plan by which all owners evict: see docs/space.md. It lives with the root's leader
-// and is not replicated, so a new leader starts again from LRU.
+// Makes the one plan by which all owners evict: see docs/internals/space.md. It lives with the
+// root's leader and is not replicated, so a new leader starts again from LRU.
 class RetentionPlanner {
  public:
   explicit RetentionPlanner(Time now) : evidence_(now) {}

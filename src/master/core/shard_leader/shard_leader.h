@@ -13,7 +13,7 @@
 namespace poolkv::master {
 
 // One shard's leader for one term: commit, revoke, then tell. All its state is soft, and ends with
-// the term. docs/protocol.md has the rules. Only the shard's writer calls it.
+// the term. docs/internals/protocol.md has the rules. Only the shard's writer calls it.
 class ShardLeader {
  public:
   ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure, const ShardState& state,

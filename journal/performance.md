@@ -1,6 +1,6 @@
 # Performance
 
-[benchmark.md](benchmark.md) says how poolkv is measured. Unless a section says otherwise, it ran over loopback on a virtual machine with 32 AMD EPYC cores.
+[benchmark.md](../bench/README.md) says how poolkv is measured. Unless a section says otherwise, it ran over loopback on a virtual machine with 32 AMD EPYC cores.
 Such a machine's speed moves by 15% from one minute to the next, so compare only within a table.
 
 The first two sections are from 7286f35c, unless they say otherwise. **The others are from 3b8f549 or earlier**, before [many fixes](cost-of-fixes.md) and the present paths for restores and saves.
@@ -8,7 +8,7 @@ The first two sections are from 7286f35c, unless they say otherwise. **The other
 ## The main job
 
 8 owners restore into their callers' buffers and keep two copies, where memcached keeps one. memcached waits less than
-[Valkey and Mooncake](../journal/honest-benchmarks.md#beside-all-three-peers) on these cases.
+[Valkey and Mooncake](honest-benchmarks.md#beside-all-three-peers) on these cases.
 
 ```
 bench/main_job.py --traces FOLDER --stores poolkv-copies,memcached CASE...
@@ -25,7 +25,7 @@ A quarter to a half of its hits were local; on 600 hosts almost none would be.
 
 The aim of 0.4 of memcached's p99, or 0.5 on the conversations, is **missed** in all three. At 70% of memcached's knee, debe0950 met it on the traces and missed it on `chat`.
 The aim of 1.25 times memcached's bytes for a core-second, or as many on the conversations, is **missed**, and so is that of halving a save's time.
-Those for hits are met. [The journal](../journal/main-job.md) has every run and every aim.
+Those for hits are met. [The journal](main-job.md) has every run and every aim.
 
 In `fanout`, the last of 5,000 threads has a cold prefix of 16 MiB after 63 to 67 ms on 8 hosts, and 72 to 81 on 32. The worst round took 99.
 
@@ -42,7 +42,7 @@ In `fanout`, the last of 5,000 threads has a cold prefix of 16 MiB after 63 to 6
 So the aims for cold blocks are **missed**, as is a p99 of 1 ms at the full rate. That after a `match` was missed in one run, with 2.8.
 A prefix of 9 GB evicts nothing and comes at 24 to 25 GB/s at 45e6072c, where bare TCP on 16 streams moves 21 (aim: 80% of that).
 
-A `match` of 16,000 keys takes 15 to 19 ms at p50 (`bench/main_job.py match`, two runs), so the aim of 10 ms is [missed](../journal/chains.md).
+A `match` of 16,000 keys takes 15 to 19 ms at p50 (`bench/main_job.py match`, two runs), so the aim of 10 ms is [missed](chains.md).
 
 ## The target's rate on each host
 
@@ -78,12 +78,12 @@ The calm p99 was 13 to 17 ms for a restore and 3.8 to 4.9 ms for its lookup. At 
 was 9 to 12 ms on the same VM, so the lookup accounts for most of the difference, and perhaps not for all. On a machine with a lower calm p99, the
 same multiples are harder to meet. The old replay counted part of the cut-off master's stall as calm, so that row has times.
 
-The [hedge delay](protocol.md#quorum-reads) has since grown from 0.5 to 20 ms. In one run of each at 4ff3424, the restores' p99 was 1.32 times calm's with the master
+The [hedge delay](../docs/internals/protocol.md#quorum-reads) has since grown from 0.5 to 20 ms. In one run of each at 4ff3424, the restores' p99 was 1.32 times calm's with the master
 killed, 1.05 with it stopped, 1.17 cut off, 1.23 starved, and 0.75 with an owner killed. The lookups' p99 was at most 1.47 times calm's, their p99.9 at most 4.9 times, and hits at
 least 95.7%. So the aim still holds, with less margin. With a delay of 10 ms, three runs each of a stopped master, a starved one and a stopped owner met it too.
 
 Saves still wait for the election, about half a second. So does a `get` of a key that was being written as its leader failed, where a
-restore stops short. [journal/quorum-reads.md](../journal/quorum-reads.md) has the steps on the way.
+restore stops short. [journal/quorum-reads.md](quorum-reads.md) has the steps on the way.
 
 ## Remote gets
 
@@ -106,13 +106,13 @@ The runs with `--spin` have their own bare copies and goals. A bare copy with `s
 by 12 to 32% at p50.
 
 So by default **the goal is missed up to 1 MiB**. Those blocks come in under the target of 1 ms at p50, and at
-p99 only for 256 KiB, in two runs of three. With [`--spin`](operations.md#trading-cores-for-latency) they
+p99 only for 256 KiB, in two runs of three. With [`--spin`](../docs/operating/sizing.md#trading-cores-for-latency) they
 do at p99 too. A get wakes six threads in a row, which takes about 50 µs each, while the bare round trip
-here takes 30 for two: see [wake-ups](../journal/wake-ups.md#one-remote-get).
+here takes 30 for two: see [wake-ups](wake-ups.md#one-remote-get).
 
-The same command says [where each read's time went](../journal/streaming-restores.md#where-a-reads-time-goes).
+The same command says [where each read's time went](streaming-restores.md#where-a-reads-time-goes).
 
-Threads now poll for a moment while an answer is due, which takes [about a quarter](../journal/wake-ups.md#polling-only-while-an-answer-is-due)
+Threads now poll for a moment while an answer is due, which takes [about a quarter](wake-ups.md#polling-only-while-an-answer-is-due)
 off a 1 MiB get. With one of a block's two holders ailing, a host pays once and then avoids it (`--only bad-source`). This was
 measured before a silent holder was passed over after 2 ms:
 
@@ -124,7 +124,7 @@ measured before a silent holder was passed over after 2 ms:
 | Is killed | 2.1–2.8 | 1.1–1.8 |
 
 `--owner-flag=--encrypt-data` makes a get two to three times as long, for up to four times the CPU:
-see [journal/sending-values.md](../journal/sending-values.md).
+see [journal/sending-values.md](sending-values.md).
 
 ## Small behind large
 
@@ -151,7 +151,7 @@ cores of a busy machine is:
 
 Where priorities are ignored, a host rations its own large reads once its small ones wait; without that,
 the p99 behind restores was 24,052. It cannot ration what the other hosts pull through the same queue.
-[journal/small-behind-large.md](../journal/small-behind-large.md) has the commands.
+[journal/small-behind-large.md](small-behind-large.md) has the commands.
 
 ## A local hit
 
@@ -169,7 +169,7 @@ of three runs:
 Every p99 is under 20 µs. A Unix socket's round trip, on the idle machine, took 17–22 at p50 and 51–81
 at p99. A twentieth of that p99 is **met on a hot key and for 4 KiB, and missed on uneven keys from
 256 KiB up**. There the readers empty the caches and saturate the memory bus, and a hit is a chain of
-slow misses: see [journal/local-hit.md](../journal/local-hit.md).
+slow misses: see [journal/local-hit.md](local-hit.md).
 
 With `--rate 2000`, the target's rate, a reader sleeps between hits and is always cold. The p50 is then
 1.9 to 4.1 and the p99 7.5 to 17.1, whatever the size.
@@ -187,9 +187,9 @@ rebuilt from what each receiver logged, and count the put's own copy. At a86413b
 
 The leader gives each reader two sources, and names no owner to more than four readers. The bounds hold
 unless both of a reader's sources fail, or the shard changes its leader in the middle. A stopped relay
-cost about 37 ms. See [journal/fan-out.md](../journal/fan-out.md).
+cost about 37 ms. See [journal/fan-out.md](fan-out.md).
 
-Since then [quorum reads](protocol.md#quorum-reads) may send each holder up to four readers more, whenever a leader is late.
+Since then [quorum reads](../docs/internals/protocol.md#quorum-reads) may send each holder up to four readers more, whenever a leader is late.
 With `--hosts 64 --masters 5 --fault F`, the busiest master fails just before each stampede. At 2d2acc4, one run of three rounds each:
 
 | The master is | Keys that a quorum answered | Asks that holders turned away | Most copies sent | Most owners on the way | Last reader's wait, ms |
@@ -204,7 +204,7 @@ one machine make leaders late.
 
 With 128 owners at 4ff3424, on a VM of the Milan generation, the last reader waited 116 ms once the owners had opened their links (`--warm-up 42`), and 208 ms in a fleet that
 had only just started. At 649951d it was 127 and 142 ms on that VM. 56 and 66 pulls failed, against 152 and 177. That is one run. **Two more broke off**, while the VM's host was
-taking its cores, with a put refused as overload: the benchmark's barriers are puts, which it did not yet try again. [journal/stampede.md](../journal/stampede.md) has the causes of the wait.
+taking its cores, with a put refused as overload: the benchmark's barriers are puts, which it did not yet try again. [journal/stampede.md](stampede.md) has the causes of the wait.
 
 On separate VMs of 2 cores, with a master on one more and without TLS. They are joined by tunnels that
 carry 65 to 300 MB/s each, and vary from run to run. Each machine runs
@@ -258,7 +258,7 @@ Of 40 random shapes that played no part in the design (`space --workload drawn -
 - **Only large blocks and a low hit rate**: `recency --sizes large --load 2` gets 0.93 in the model. `chat` gets 0.99
   with large blocks, and 0.97 with sizes that are spread evenly or keep changing.
 - **Near the knee**, as last measured at 5eabb9d: 0.73 to 0.82 for `chat` at load 20 on 8 owners of 1 GiB. See
-  [overload](../journal/overload.md).
+  [overload](overload.md).
 
 ### Floods
 
@@ -292,25 +292,25 @@ Within a run, the p99 on full pools was 0.96 to 1.19 times that on empty ones, a
 1.33 times. In three other runs values filled 95.5% of the pools, and saved values alone 95.1%.
 
 The burst is near what the machine can do: 41fcb65 had 24–64 ms, but at 70% of this rate.
-[The journal](../journal/large-after-small.md) compares at equal rates, and has what the 8 MiB row gained
+[The journal](large-after-small.md) compares at equal rates, and has what the 8 MiB row gained
 at some cost to the 256 KiB one.
 
 A put into a pool full of pins was refused in 0.3 ms. In one full of leases the first took 123 ms,
 since most leases end sooner than that, and the next 0.2 ms (41fcb65). Each succeeded as soon as a block
 was given up. The owner waits 3 s only if the masters could still make the room, as after a failover.
 
-The figures on puts are from before [the present design](space.md). The journal has the designs that lost:
-[full pools, again](../journal/space.md), [eviction](../journal/eviction.md),
-[out of turn](../journal/out-of-turn.md), [allocation](../journal/allocator.md) and
-[placement](../journal/placement.md).
+The figures on puts are from before [the present design](../docs/internals/space.md). The journal has the designs that lost:
+[full pools, again](space.md), [eviction](eviction.md),
+[out of turn](out-of-turn.md), [allocation](allocator.md) and
+[placement](placement.md).
 
 ## The parts
 
 | | |
 |---|---|
-| Where the cores go | [cpu](../journal/cpu.md), [wake-ups](../journal/wake-ups.md) |
-| Beyond the knee | [overload](../journal/overload.md), [one credit for saves](../journal/credit.md) |
-| A local hit, and a pool of 64 GB | [local-hit](../journal/local-hit.md), [pool-memory](../journal/pool-memory.md) |
-| A remote get | [sending-values](../journal/sending-values.md), [striping](../journal/striping.md), [small-behind-large](../journal/small-behind-large.md) |
-| Full pools | [eviction](../journal/eviction.md), [allocator](../journal/allocator.md) |
+| Where the cores go | [cpu](cpu.md), [wake-ups](wake-ups.md) |
+| Beyond the knee | [overload](overload.md), [one credit for saves](credit.md) |
+| A local hit, and a pool of 64 GB | [local-hit](local-hit.md), [pool-memory](pool-memory.md) |
+| A remote get | [sending-values](sending-values.md), [striping](striping.md), [small-behind-large](small-behind-large.md) |
+| Full pools | [eviction](eviction.md), [allocator](allocator.md) |
 | The masters | [scaling](scaling.md) |

@@ -1,12 +1,12 @@
 # What the fixes cost
 
 Reviews of 3b8f549 found 54 bugs, and reviews of their fixes found more. Wherever a right answer cost speed or availability, we kept the fix.
-This page sums that up. Each bug's file in [the journal](../journal/README.md) has the details.
+This page sums that up. Each bug's file in [the journal](README.md) has the details.
 
 ## Formats
 
 The wire is version 10, the masters' disk 7 and the shared memory 9. **This release does not run beside any earlier one**, and after 188be4a or earlier needs a new founding. After 3b8f549 it needs new clients too.
-Every engine's keys have changed too, and [LMCache](lmcache.md) needs another connector.
+Every engine's keys have changed too, and [LMCache](../docs/using/lmcache.md) needs another connector.
 
 ## The main job
 
@@ -99,10 +99,10 @@ A busy engine also spends up to 5% of its time on checking its weights.
 | `poolkv drain` waits for undecided writes that may name the owner, which takes 8 s if their writer is cut off. It does not end while the owner is silent. | bug 103 |
 | A fleet's last owners, or its only one, stop only at a second signal or at their supervisor's deadline. `helm upgrade` is refused while several owners are unready. | bugs 2 and 57 |
 | A `save` is refused while the key's pinned value cannot be repaired, or while its host cannot reach a holder. | bugs 4 to 6 |
-| If most masters restart, the fleet waits for every master and most owners, or for `poolkv recover` on each waiting master's host. | [the roll call](../journal/roll-call.md) |
+| If most masters restart, the fleet waits for every master and most owners, or for `poolkv recover` on each waiting master's host. | [the roll call](roll-call.md) |
 | A fleet that has lost most of one group's disks is formatted anew, and loses every value. | bugs 1 and 49 |
 | The tool gives no status and no order while a larger fleet, or one as large, claims the addresses of the one that answers. | bug 1 |
-| A master that cannot read its disk exits, and keeps its files for the operator. | [read errors](../journal/bug-read-error-taken-for-damage.md) |
+| A master that cannot read its disk exits, and keeps its files for the operator. | [read errors](bug-read-error-taken-for-damage.md) |
 | A master exits if it is given a setting, such as `--replicas`, that differs from what its fleet was formatted with. | bug 105 |
 | A master from before a change of members may have to be wiped by hand. | bug 18 |
 | If every master is restored from a backup, the fleet stops until the right disks are back, or until it is formatted anew. | bug 60 |

@@ -5,7 +5,7 @@ The target is 600 hosts: 1.2 million lookups, 300,000 puts and 300,000 evictions
 
 **The target is not met.** Five masters answer its lookups, but in most runs they refuse a tenth to a half of its saves, and lookups wait far longer than we aim for.
 Their time goes into packets, since each request asks nearly every master. These are single runs of [the control plane](#the-control-plane) at 8c440969, on one machine unless they say otherwise.
-[The journal](../journal/full-rate.md) has the rest.
+[The journal](full-rate.md) has the rest.
 
 | Aim | Result | |
 |---|---|---|
@@ -19,36 +19,8 @@ Their time goes into packets, since each request asks nearly every master. These
 | Those lookups' p99 is 100 ms | 1.2 s | **missed** |
 | 2,000 owners lose no lease | each lost one | **missed** |
 | 4 million lookups and a million puts a second | One master answers 4.1 million keys with 370,000 puts | **missed** |
-| A `match` of 16,000 keys takes 10 ms | [16 to 18 ms](../journal/chains.md) | **missed** |
+| A `match` of 16,000 keys takes 10 ms | [16 to 18 ms](chains.md) | **missed** |
 | On separate machines, for five minutes (b89b7ea9): nothing refused, no lease lost | 18% of saves refused, and leaders changed again and again, on hosts that took up to half of a master's cores | **missed** |
-
-## How many masters
-
-**Run five masters with the default settings, and give them cores.** Each then has every shard, so any two may
-fail. Three are enough for a small fleet and survive one failure, and seven survive three.
-
-**The masters share the lead of the shards.** Give them all `--spread-from 32` (or `POOLKV_SPREAD_FROM`) to have one lead all shards until the fleet has 32 owners,
-and again below 24. A lookup then asks one master, and they need fewer cores. But that master gets every packet, and when it falls behind, all shards move at once.
-At 600 hosts' rate on separate machines, [it collapsed](../journal/full-rate.md#on-separate-machines).
-
-A master [starts a link thread](architecture.md#a-masters-threads) for each 100 owners, so the same settings serve
-8 hosts and 600. Masters need not be alike: nothing on disk or between them depends on their cores.
-
-| Hosts at the full rate | Cores for each of five masters | Basis |
-|---|---|---|
-| up to 60 | 2 | estimated |
-| 600 | 8, as the chart asks | Each used 3.5 cores, and its tunnelled network 1.7 more. With two masters down, or three in all, each leads two thirds more. |
-| 2,000 | about 28 | extrapolated |
-
-Allow each master 105 bytes for each key, and 500 MB besides while all is well. At the full rate allow 1 GB more: it grew by up to that much in five minutes, and had not stopped. While a follower lags, as on a full disk, a leader keeps
-up to 64 MiB more of the log for each group that it leads. With 48 shards that is about 1 GiB on each of three masters, and 3 GiB if one
-leads them all. On its disk, allow 200 bytes for each key. At the target's rate it writes
-about 120 MB/s of log and snapshots, by our estimate, and takes about 55,000 small packets a second from the owners. Set transparent huge pages
-to `madvise` or `always`.
-
-With `--accept-loss-by-a-minority`, a fleet may have many more masters than `--shard-replicas`. Each then keeps only some of the shards, but a restore
-asks more masters, and the fleet survives no more failures than one shard does.
-[The journal](../journal/many-masters.md) has the measurements of 48 masters on separate machines.
 
 ## The control plane
 
@@ -56,7 +28,7 @@ asks more masters, and the fleet survives no more failures than one shard does.
 owner's code for links, leases, quorum reads and writes, leave out the bytes, and check every answer.
 
 A request has an engine's three rounds: a match, a restore, and its puts. Nine restores in ten go by the match's hints and ask nothing (`--through-pool`). A save that comes over a second after its miss may add a fourth, which is left out. Chains have 24 or 155 keys on average, of which the last
-fifth is missing, and a host asks for 2,500 keys a second. After a failover, owners [compare their copies](protocol.md#after-a-new-epoch) with the new leaders.
+fifth is missing, and a host asks for 2,500 keys a second. After a failover, owners [compare their copies](../docs/internals/protocol.md#after-a-new-epoch) with the new leaders.
 [A test](../tests/e2e/test_control_load.py) holds these counts to those of real owners. A round is timed from when it was due until its last answer, and
 the bare round trip is a UDP echo during the same run.
 
@@ -77,7 +49,7 @@ bench/control_apart.py summary *.json
 ## Masters that come and go
 
 `poolkv add-master` and `remove-master` work while the fleet serves, and replicas even
-out to within one by themselves, as do [a large fleet's leaders](#how-many-masters). `tests/e2e/test_masters.py` goes from three masters to six, replaces
+out to within one by themselves, as do [a large fleet's leaders](../docs/operating/sizing.md#how-many-masters). `tests/e2e/test_masters.py` goes from three masters to six, replaces
 a dead one and goes back to three, under overwrites that are each read back through another owner.
 The simulator replaces masters in the middle of its other faults.
 
@@ -140,5 +112,5 @@ masters lost power. The two runs had different machines, so their times do not c
 The 2.0 s is the power loss of all masters, which were ready within 1.6 s of their restart. Through
 the other faults, the median machine's slowest restore in each 2.5 s was at most 0.34 s, against about
 0.13 s before them. Afterwards every value had two copies. The calm run's byte hits are 93% of the
-ideal's, short of the 95% that we aim at; [the cause](../journal/out-of-turn.md) has since been
+ideal's, short of the 95% that we aim at; [the cause](out-of-turn.md) has since been
 removed, and 48 owners on one machine now get 97%.
