@@ -41,7 +41,7 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? 8 : ($(JOBS) + 1) / 2 )))
 PYTEST = POOLKV_BUILD=$(CURDIR)/$(BUILD) $(1)/bin/pytest -q -ra --durations=15
 CTEST_FLAGS = --output-on-failure --no-tests=error -j $(TEST_JOBS)
 CTEST = ctest --test-dir $(BUILD) $(CTEST_FLAGS)
-CLUSTER_TESTS := tests/e2e tests/regressions
+CLUSTER_TESTS := tests/cluster
 MODELS := ^(sim|spec_)
 SABOTAGED := poolkv-sim consensus_test cores_test master_test
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check

@@ -15,7 +15,7 @@ that is then refused has pinned nothing. The pin is a write of its own, which na
 One other cure was weighed and not built: to let every save write R fresh copies. It would revoke a hot prefix on every host at each save,
 and does nothing for a value with other bytes, which must stay.
 
-**The tests.** `tests/regressions/test_saves.py` (all its cases fail at 3b8f549), `tests/unit/cores/saves_test.cc` and `spec/save.pml`.
+**The tests.** `tests/cluster/values/test_saves.py` (all its cases fail at 3b8f549), `tests/unit/cores/saves_test.cc` and `spec/save.pml`.
 The simulator counts the machines with a good copy at each acknowledgement, and catches `ask-holders`. The fault harness notes the
 holders of a sample of acknowledged writes, and rejects one that was dead throughout the call.
 

@@ -13,7 +13,7 @@ and not pinned. Both are told. For a pinned value the put waits for the repair, 
 To replace a pinned value when the size and the checksum are the same was weighed, and not built. All blocks of one size that end in their own CRC32C have one
 checksum, so that would be the same guess.
 
-**The tests.** Three in `tests/regressions/test_saves.py`, which fail at 3b8f549, and `shard_state_test.cc`. The simulator catches `keep-pinned` and
+**The tests.** Three in `tests/cluster/values/test_saves.py`, which fail at 3b8f549, and `shard_state_test.cc`. The simulator catches `keep-pinned` and
 `evict-to-replace`. The fault harness's checker now wants an eviction for each replacement, and has no excuse for a pinned value or a lost pin.
 
 **The cost.** While a pinned value cannot be repaired, a `save` of its key is refused after its timeout or 10 s, even with the right bytes. The

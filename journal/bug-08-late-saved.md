@@ -11,7 +11,7 @@ and then fetched the value again on a quorum's answer. The old `Saved` published
 **The fix.** The leader keeps former holders in a list of their own, which `Forget` does not touch, and revokes the value there when it ends. It lists only those
 whose epoch is open, since no other has a grant.
 
-**The tests.** `tests/regressions/test_late_grants.py` fails at 3b8f549. It depends on timing to meet the case, so `FormerHolders` in `saves_test.cc` forces the
+**The tests.** `tests/cluster/values/test_late_grants.py` fails at 3b8f549. It depends on timing to meet the case, so `FormerHolders` in `saves_test.cc` forces the
 order, and catches `keep-former-holders`. It is rule 19 of `grants.pml`.
 
 **The cost.** One entry in the leader's memory for each value that has left a running owner, until the value or the term ends, and one revocation that may be needless.

@@ -20,7 +20,7 @@ write-back once for each open file, so that call took the error, and the `fdatas
 
 The last four were found by reading. Each has a case in `FileDiskTest`.
 
-**The test.** `test_a_snapshot_that_the_device_refused_never_replaces_the_good_one`, in tests/regressions/test_masters_disks.py, on
+**The test.** `test_a_snapshot_that_the_device_refused_never_replaces_the_good_one`, in tests/cluster/masters/test_masters_disks.py, on
 ext4 in a store that fills up. It fails at 3b8f549.
 
 **The cost.** A master that cannot write its manifest now acknowledges nothing. Nothing else was tried.

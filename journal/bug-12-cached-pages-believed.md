@@ -12,7 +12,7 @@ it read those records from the cache, acknowledged them, and wrote on behind the
 device has. If the sync fails twice, the master says so and exits with 1, on which systemd and Kubernetes start it again. The first failure may
 be an old one that nobody has been told of.
 
-**The test.** `test_a_master_that_restarts_after_a_failed_sync_believes_only_its_device`, in tests/regressions/test_masters_disks.py. It fails at 3b8f549.
+**The test.** `test_a_master_that_restarts_after_a_failed_sync_believes_only_its_device`, in tests/cluster/masters/test_masters_disks.py. It fails at 3b8f549.
 
 **The cost.** A restart reads the log and the snapshots from the device once, where they used to be in the cache. That was not timed on a large disk.
 

@@ -22,7 +22,7 @@ Two findings from that attempt still hold:
   applies a change that another says it has applied.
 - The chaos test promoted a successor that had kept up a moment ago, and was gone. Only a master that is connected now counts as keeping up.
 
-**Tests.** The first three in `tests/regressions/test_changes_of_members.py`, `PlacementTest`, `MembersTest` and `succession.pml`. The sabotage
+**Tests.** The first three in `tests/cluster/masters/test_changes_of_members.py`, `PlacementTest`, `MembersTest` and `succession.pml`. The sabotage
 switches are `successor-first`, `one-vote-for-a-name` and `share-commits`. `predecessor-first` went with its rule.
 
 **The cost.** None in speed. If a member restarts while a vote is shared, the group's leader steps down, since etcd's raft cannot then be made to forget what

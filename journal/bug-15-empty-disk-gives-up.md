@@ -12,7 +12,7 @@ Nothing that the masters know tells the two cases apart.
 that only stops it. The fields by which masters compared what they found at an address went. A replica whose floor is out of
 reach, because the only log that had it is gone, now asks for the order too.
 
-**Tests.** The first four in `tests/regressions/test_giving_masters_up.py`, `MembersTest` and `recover.pml`. The sabotage
+**Tests.** The first four in `tests/cluster/recovery/test_giving_masters_up.py`, `MembersTest` and `recover.pml`. The sabotage
 switch is `await-order`.
 
 **The cost.** The wire format changed. And a fleet now needs an operator where it went on by itself:

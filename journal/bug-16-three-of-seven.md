@@ -10,7 +10,7 @@
 `add-master` and shrink with `remove-master`. `--format` and the chart refuse a `--shard-replicas` that is too small for the founders.
 `--accept-loss-by-a-minority` allows it, and keeps groups from growing. The root has as many voters as a shard, and at least five.
 
-**The tests.** tests/regressions/test_large_fleets.py loses three disks of seven, in a fleet that was founded so and in one that grew from three. All its
+**The tests.** tests/cluster/masters/test_large_fleets.py loses three disks of seven, in a fleet that was founded so and in one that grew from three. All its
 tests fail at 3b8f549. `EveryGroupOutlivesAnyMinorityAsAFleetGrowsAndShrinks` goes through the sizes up to twelve.
 
 **The cost.** Up to six masters, nothing changes. Beyond that, each master keeps nearly every shard, so more masters no longer share the keys' memory or the log's writes

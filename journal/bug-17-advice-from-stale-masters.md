@@ -15,7 +15,7 @@ disks know nothing of. Otherwise their advice names every master that is unheard
 That the tool hears a master is not enough, since the others may not. So they give a voter up only in a census that includes
 every master that the tool heard.
 
-**Tests.** Those in `tests/regressions/test_giving_masters_up.py` that speak of a newcomer, `OrdersTest`, `MembersTest` and
+**Tests.** Those in `tests/cluster/recovery/test_giving_masters_up.py` that speak of a newcomer, `OrdersTest`, `MembersTest` and
 `recover.pml`. The sabotage switches are `hear-every-master` and `hear-whom-tool-heard`.
 
 **The cost.** The wire format changed. `recover` now needs every master of the fleet back or named, as `reset` did, and an address in

@@ -13,7 +13,7 @@ give the false history away, since it soon has the same ones or higher.
 history has entries under the true one's ids, so the backup's log is replaced by a snapshot, and its records on disk are told apart by a *branch*. And
 its floor is false, so it could have helped a good but lagging disk to an election.
 
-**Tests.** `tests/regressions/test_old_backups.py`, whose six cases all gave not-found before the fix, `BackupsTest`, `WitnessTest`, `OwnersWitnessTest`
+**Tests.** `tests/cluster/recovery/test_old_backups.py`, whose six cases all gave not-found before the fix, `BackupsTest`, `WitnessTest`, `OwnersWitnessTest`
 and `witness.pml`. The sabotage switches are `owners-witness`, `masters-witness`, `replace-false-log` and `drop-false-floor`.
 `poolkv-sim --backups` lets backups elect the former members, of a fleet that has grown from one master to three, or from three to seven.
 

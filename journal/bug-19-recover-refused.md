@@ -18,6 +18,6 @@ its list still kept for that name, and the tool said that the master answers. Th
 A log can still advise too few names, since its master may not know of one that another has just added (seed 40535). The tool's refusal then says
 which to add, and the status has them all. The simulator's operator now heeds that refusal for a disk that another has displaced, as it did for the rest.
 
-**Tests.** The last two in `tests/regressions/test_giving_masters_up.py`, and `OrdersTest`.
+**Tests.** The last two in `tests/cluster/recovery/test_giving_masters_up.py`, and `OrdersTest`.
 
 **The cost.** None.

@@ -20,7 +20,7 @@ and `restore_into` passed the changed bytes on.
   in them, after which the owner's next touch could be a SIGBUS. The pool still asks for transparent ones.
 - The simulator's workers compare checksums and report damage, as the calls that copy do. A rotten hit is still mended and judged, as a view.
 
-**Tests.** `tests/regressions/test_stray_writes.py`.
+**Tests.** `tests/cluster/integrity/test_stray_writes.py`.
 
 **Views** were at first left unverified, for the reason [measured below](#what-it-costs-to-verify-a-view). They are now verified [unless the owner trusts its memory](trusting-memory.md), and
 `test_a_view_gives_no_damaged_value` passes. A worker that means harm can still make its mapping writable again.

@@ -14,7 +14,7 @@ looks for such leases, and so does a thread while there are any. The import fail
 other consumer that asks to write, or for a shape, is now taken to keep the address, so the view or slot keeps its share until the object is gone.
 
 **Tests.** `test_a_released_memoryview_keeps_its_bytes_until_it_is_gone` and `test_arrays_outlive_their_views_and_slots` in
-`tests/e2e/test_python_memory.py`, and `tests/integrations/test_torch.py`.
+`tests/cluster/clients/test_python_memory.py`, and `tests/integrations/test_torch.py`.
 
 **Tried first.** Taking every consumer to keep the address. A released view that had been through `bytes.startswith` then held its lease
 for as long as a variable named it, and `test_sliding.py` failed.

@@ -12,7 +12,7 @@ worker's name until it had departed, which a view prevents.
 So the owner can end the worker's reads and reservations, and what the worker can
 still touch stays leased.
 
-**Tests.** `tests/regressions/test_closed_clients.py`, and `Lifetime.ASlotKeepsItsBufferAndNoRoomAfterItsClientCloses`.
+**Tests.** `tests/cluster/clients/test_closed_clients.py`, and `Lifetime.ASlotKeepsItsBufferAndNoRoomAfterItsClientCloses`.
 
 **Cost.** The room comes back at the gateway's next survey, within half a second.
 

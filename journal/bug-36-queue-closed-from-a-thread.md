@@ -9,7 +9,7 @@
 **Fix.** The closer asks the loop to do that, by `call_soon_threadsafe`. The loop watches a duplicate of the queue's descriptor, since
 the queue's own is closed before the loop hears of it, and its number could be given to another file.
 
-**Test.** `test_closing_a_queue_from_outside_its_loop_ends_every_await`, in `tests/regressions/test_closed_clients.py`.
+**Test.** `test_closing_a_queue_from_outside_its_loop_ends_every_await`, in `tests/cluster/clients/test_closed_clients.py`.
 
 **Cost.** Two more system calls each time that a queue goes from having no awaiter to having one.
 

@@ -9,7 +9,7 @@
 **Fix.** The least footprint grows with the pool, to 32 KiB at 8 GiB. The owner now asks for all that it can come to need, by one formula
 that is checked against the chart's limit when it is compiled (`pool/overhead.h`). Lease tables come out of the workers' allowance (bug 53).
 
-**Test.** `test_the_smallest_values_take_no_more_of_a_large_pool_than_its_owner_asks_for`, in `tests/regressions/test_hostile_workers.py`.
+**Test.** `test_the_smallest_values_take_no_more_of_a_large_pool_than_its_owner_asks_for`, in `tests/cluster/security/test_hostile_workers.py`.
 
 **Cost.** A pool of 64 GiB holds two million values, where it held sixteen million, and a value under 32 KiB wastes the rest. An owner starts only
 if its pool, about an 18th more, and 512 to 690 MiB are available, though it takes the extra only as needed.
@@ -30,4 +30,4 @@ the pool, an 18th and 768 MiB, which `pool/overhead.h` checks too. The cases are
 Budgets went by sizes, so one client had views of all 260,096 values above, where it may hold a third of the pool. That was always so for tiny values, and the
 larger footprints brought it to values of up to 10 KiB. In a pool above 1 GiB, a value now counts as the least footprint, if that is more than its size.
 Smaller pools, and the padding of larger values, are [bug 55](bug-55-tiny-views.md).
-The test is `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/regressions/test_room_for_reads.py`.
+The test is `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/cluster/space/test_room_for_reads.py`.

@@ -12,7 +12,7 @@ took a new fleet's low numbers for repeats.
 most of the addresses, it prints a `founding`, and follows that one from its first event. It reads its credentials again when their
 files change, and says so when no master answers for some group. The fault tests now run one `poolkv events` from beginning to end.
 
-**Tests.** `tests/regressions/test_following_events.py`, `event_merger_test.cc`, and the scenarios `procedures`, `credentials`,
+**Tests.** `tests/cluster/operating/test_following_events.py`, `event_merger_test.cc`, and the scenarios `procedures`, `credentials`,
 `formats` and `refounding`.
 
 **Cost.** Each follower costs each master one status a second. The output has a new kind of line, which has no `group`.

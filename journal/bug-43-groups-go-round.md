@@ -13,7 +13,7 @@ looks well. A leader that seemed cut off took any heir, even one that was held d
 voters that answer it are steady. Two runs of the same case then had 16 handovers and none, on a busy machine where one run without the fix had 428.
 
 **The tests.** `MastersThatStarveAlikeKeepTheirGroupsThoughCallersFindThemLate`, in node_test.cc, fails without the fix. `test_no_leader_changes_because_of_load`, in
-tests/regressions/test_starved_masters.py, runs the real case. It fails outright if the groups go round, and is an expected failure while any leader changes or owners are answered too late for their leases.
+tests/cluster/masters/test_starved_masters.py, runs the real case. It fails outright if the groups go round, and is an expected failure while any leader changes or owners are answered too late for their leases.
 
 **The cost.** A starved leader keeps its groups while one of its two peers is held down or starved too.
 

@@ -11,6 +11,6 @@ moment before its fork fence.
 **Fix.** A fork waits from the receipt of a message's files until they are mapped, fenced and closed. Nothing waits for the owner
 meanwhile. A handover that is given up empties its socket, since a child may have that too.
 
-**Test.** `test_a_child_that_is_forked_during_an_attach_gets_none_of_the_pool`, in `tests/regressions/test_closed_clients.py`.
+**Test.** `test_a_child_that_is_forked_during_an_attach_gets_none_of_the_pool`, in `tests/cluster/clients/test_closed_clients.py`.
 
 **Cost.** A fork can wait for a few calls of `mmap`.

@@ -8,6 +8,6 @@
 
 **The fix.** An owner counts a save when its outcome is known. Attempts are now `poolkv_owner_puts_begun_total`, which one test had been using the wrong figure for.
 
-**The test.** `test_a_refused_put_is_not_counted_as_saved`, in tests/regressions/test_counts_of_puts.py. It fails at 3b8f549.
+**The test.** `test_a_refused_put_is_not_counted_as_saved`, in tests/cluster/operating/test_counts_of_puts.py. It fails at 3b8f549.
 
 **The cost.** An owner's report has one more field. Nothing else was tried.

@@ -13,7 +13,7 @@ make what that names, and the next `up` deleted all of it.
 reader of `cluster.json`, `up`, and the owner's socket use it. `up` refuses before it writes anything if something is in its way, and marks the
 credentials that it makes. Sockets whose paths are too long get a folder of their own, and no longer lie in `/tmp` itself.
 
-**Tests.** `tests/regressions/test_planted_folders.py`, and `test_an_owner_refuses_a_socket_that_anybody_could_take`.
+**Tests.** `tests/cluster/security/test_planted_folders.py`, and `test_an_owner_refuses_a_socket_that_anybody_could_take`.
 
 **Cost.** Root cannot use `--dir` on another user's cluster, nor below another user's home. An owner does not start on a volume that is open
 to all, such as the top of an `emptyDir`: give it a folder of its own. A folder from an earlier release's `up` has no mark, so its

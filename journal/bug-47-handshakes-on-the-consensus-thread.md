@@ -9,7 +9,7 @@
 **The fix.** A thread of its own, the reception, accepts links and shakes hands. A peer moves to the consensus thread or a link thread only once it has proved its role.
 Links now get their ids from one count for the whole process, since they come from two places.
 
-**The test.** `test_a_strangers_handshakes_stay_off_the_consensus_thread`, in tests/regressions/test_strangers.py. It compares the threads' CPU time, and
+**The test.** `test_a_strangers_handshakes_stay_off_the_consensus_thread`, in tests/cluster/security/test_strangers.py. It compares the threads' CPU time, and
 so does not depend on the machine's speed. It fails at 3b8f549.
 
 **The cost.** One more thread. A flood can still use up to a core of a master, and delay new links while it lasts.

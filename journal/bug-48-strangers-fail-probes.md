@@ -10,7 +10,7 @@
 counts as silent, and its values are repaired. What remains is readiness, which for an owner [never goes back](../docs/operating/kubernetes.md), so a flood can at most stall an upgrade.
 Daemons also no longer offer P-384. That alone lets the probes pass under the flood above, but a larger flood would fail them again.
 
-**The tests.** `test_no_probe_that_a_stranger_could_fail_kills_a_pod` and `test_a_stranger_cannot_choose_a_costly_curve`, in tests/regressions/test_strangers.py. Both fail at 3b8f549.
+**The tests.** `test_no_probe_that_a_stranger_could_fail_kills_a_pod` and `test_a_stranger_cannot_choose_a_costly_curve`, in tests/cluster/security/test_strangers.py. Both fail at 3b8f549.
 
 **The cost.** A daemon whose whole process hangs is not restarted until somebody deletes its pod.
 

@@ -9,7 +9,7 @@ systemd does not start it again.
 
 **The fix.** The lock is on a file in it, `lock`, which only the master's user can open.
 
-**The test.** `test_no_other_user_can_lock_a_master_out_of_its_folder`, in tests/regressions/test_masters_disks.py, has `nobody` lock the folder and
+**The test.** `test_no_other_user_can_lock_a_master_out_of_its_folder`, in tests/cluster/masters/test_masters_disks.py, has `nobody` lock the folder and
 every file in it that it can. It fails at 3b8f549.
 
 **The cost.** None. Nothing else was tried.

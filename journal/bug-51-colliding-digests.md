@@ -10,7 +10,7 @@
 A chain of the shared index takes 64 entries, and the readers of any more ask the owner. A page of a shard's records takes 1,024,
 eight times what a full one has, and a put of a new key beyond that is refused.
 
-**Tests.** `test_digests_that_collide_cost_an_owner_no_more_than_others`, in `tests/regressions/test_hostile_workers.py`, and the two unit
+**Tests.** `test_digests_that_collide_cost_an_owner_no_more_than_others`, in `tests/cluster/security/test_hostile_workers.py`, and the two unit
 tests `DigestsThatAreChosenToCollide...`.
 
 **Cost.** A worker that fills a page keeps other new keys out of it, until its values end. It could delete those keys anyway.

@@ -10,7 +10,7 @@ thread for as long as the worker liked.
 **Fix.** Where it fails, the owner peeks at each message, and hangs up without reading one that has files. Since files can also wait behind
 other messages, it then closes every worker's socket on a thread of its own. While 256 are still closing, it accepts no more workers.
 
-**Test.** `test_a_file_that_does_not_close_blocks_no_owner`, in `tests/regressions/test_hostile_workers.py`. The bug cannot show on Linux 6.16 or
+**Test.** `test_a_file_that_does_not_close_blocks_no_owner`, in `tests/cluster/security/test_hostile_workers.py`. The bug cannot show on Linux 6.16 or
 later, so the test makes that one option fail with a seccomp filter. It has run only so, and never on an older kernel.
 
 **Cost.** Before Linux 6.16, one more system call for each request, and a thread for each disconnection.

@@ -12,7 +12,7 @@ that does not fit is refused, and one that names more mailboxes than are left is
 but for the one that tells it so.
 
 **Tests.** `test_the_mailboxes_of_many_connections_stay_within_an_owners_memory` and `test_a_worker_that_has_left_cannot_keep_the_owners_pages`,
-in `tests/regressions/test_hostile_workers.py`.
+in `tests/cluster/security/test_hostile_workers.py`.
 
 **Cost.** An owner takes between about 130 and 300 clients, by its pool's size, where it took 1,024. A worker that uses up the allowance
 limits the others to 64 calls in flight each.
@@ -22,6 +22,6 @@ limits the others to 64 calls in flight each.
 A program that connected, read a view, closed and dropped the view, over and over, was refused 95 times in 100, with no other client there. Nothing wakes the
 owner when the last view of a closed client ends, so those clients counted until the next survey, and half a second of them filled the smaller limit.
 The owner now looks for them before it refuses a worker or a mailbox. The test is `test_a_client_that_has_left_keeps_no_other_out`, in
-`tests/regressions/test_closed_clients.py`.
+`tests/cluster/clients/test_closed_clients.py`.
 
 **What stays.** A removed worker that keeps its files keeps one page of its lease table, and the files' inodes, on the owner's account.

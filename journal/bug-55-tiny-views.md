@@ -9,7 +9,7 @@ Values of a page and a byte could hold two thirds.
 
 **Fix.** In every pool, a view or a slot counts for the room that it takes (`budget_charge`).
 
-**Test.** `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/regressions/test_room_for_reads.py`. Its two small pools fail at d6e4290.
+**Test.** `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/cluster/space/test_room_for_reads.py`. Its two small pools fail at d6e4290.
 
 **Cost.** A `get_many` of thousands of tiny values can run over the budget of a small pool: one of 24 MiB allows 2,048 views. The calls that copy go on in rounds.
 `Calls.BatchesMayBeLongerThanARequest` held 2,500 views in such a pool, and now has one of 32 MiB.

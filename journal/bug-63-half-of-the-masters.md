@@ -27,7 +27,7 @@ the word that the voters are sealed, one term had two leaders again. The other t
 that begins while the answers are collected, nor the two present ways to a floor beside the new one. Six voters with two old disks are beyond it too. The next step would have been to add the rule, for four voters only,
 to `succession.pml`. Nothing was built, since the stop loses nothing and the status gives the way on.
 
-**The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/regressions/test_lost_disk_and_restart.py. It passes at 3b8f549.
+**The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/cluster/recovery/test_lost_disk_and_restart.py. It passes at 3b8f549.
 
 ## How it ended
 

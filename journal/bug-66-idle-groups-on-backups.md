@@ -17,7 +17,7 @@ puts would be acknowledged meanwhile. And one owner that is mistaken about one g
 **A dead end.** At first an owner gave up every master once all the voters of one group were suspect. Where shards have one voter, one old disk then stopped the fleet, as
 `test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too` showed. It now takes more than one suspect.
 
-**Tests.** `tests/regressions/test_right_disks.py`, `SuspectDisksTest`, `SuspectMasterTest`, and `poolkv-sim --backups`, whose root now stays idle in some runs.
+**Tests.** `tests/cluster/recovery/test_right_disks.py`, `SuspectDisksTest`, `SuspectMasterTest`, and `poolkv-sim --backups`, whose root now stays idle in some runs.
 The sabotage switch is `suspect-disks`.
 
 **The cost.** The wire changed: the answer to an owner's sightings has 5 bytes for each group. On backups, idle shards no longer answer gets either. A master that

@@ -13,7 +13,7 @@ A `reserve` that meets the limit of open slots waits for that thread. On a busy 
 **What failed.** A first version left each buffer with its slot until that was dropped. A caller who reserved again while still holding the old slots was then
 refused for having too many.
 
-**The tests.** `test_a_commit_whose_time_has_run_out_leaves_its_buffers_to_another_thread` in tests/regressions/test_stray_writes.py fails without the fix. It compares
+**The tests.** `test_a_commit_whose_time_has_run_out_leaves_its_buffers_to_another_thread` in tests/cluster/integrity/test_stray_writes.py fails without the fix. It compares
 the calling thread's time on a core with what it takes to drop as many slots. `Copies.SlotsThatACommitHasNoTimeForAreUsedUpAndKeepOnlyWhatWasToBeKept` checks what is
 left of them.
 

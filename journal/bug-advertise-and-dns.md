@@ -9,6 +9,6 @@
 **Fix.** Only an address that is malformed is one. Otherwise it exits with 1, as it does for `--listen`, and is restarted, for as long
 as it takes: the units no longer give up after five tries.
 
-**Test.** `tests/regressions/test_advertising.py`.
+**Test.** `tests/cluster/owners/test_advertising.py`.
 
 **Cost.** An owner with a misspelt name is restarted every second, and logs why each time.

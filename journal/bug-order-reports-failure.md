@@ -16,7 +16,7 @@ only to the fleet that its status shows, and waits 30 s for the answer to one th
 `recover` and `reset` now send their order as soon as a link is up. So a tool that wakes late always sends it, and the scenario
 `late-orders` demands that again.
 
-**Tests.** `fleet_state_test.cc` and `tests/regressions/test_giving_orders.py`.
+**Tests.** `fleet_state_test.cc` and `tests/cluster/operating/test_giving_orders.py`.
 
 **Cost.** An order begins with one look at the status. The root's snapshots have two more fields.
 

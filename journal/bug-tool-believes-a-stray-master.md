@@ -10,7 +10,7 @@
 **Fix.** The tool counts the addresses on its own list that the answering fleet does not know. If they outnumber all the masters that this fleet has or has removed, it
 gives no status and no order, and says why. A drain goes on waiting.
 
-**Tests.** Three in `tests/regressions/test_giving_orders.py`. The two with a stray master fail without the fix.
+**Tests.** Three in `tests/cluster/operating/test_giving_orders.py`. The two with a stray master fail without the fix.
 
 **Cost.** A master's status has one more field. A fleet of one does not answer to a list that has two more addresses at which nothing runs yet.
 

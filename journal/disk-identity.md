@@ -110,4 +110,4 @@ These held: killing all masters 45 times at random moments while they trimmed th
 
 The simulator boots replaced hosts while their successors are down, puts disks back around a reset, and delivers orders late. It catches
 `new-disk-new-id`, `retire-for-good`, `predecessor-first` and `reset-as-seen` within the first few hundred seeds. A unit test catches
-`confirm-reset`, which the simulator did not in 5,000. `tests/e2e/test_recovery.py` has the first, second and fourth case on real processes.
+`confirm-reset`, which the simulator did not in 5,000. `tests/cluster/recovery/test_recovery.py` has the first, second and fourth case on real processes.

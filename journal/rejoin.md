@@ -47,6 +47,6 @@ Both kept a group from recovering. Neither lost an entry. They were fixed in `12
 
 Replacing masters in the simulator then found a leak elsewhere: a cached copy that was still arriving
 when its epoch ended was passed over by the audit, and stayed until it was evicted. On real processes,
-`tests/e2e/test_masters.py` found that the greedy choice of leaders left six masters with
+`tests/cluster/masters/test_masters.py` found that the greedy choice of leaders left six masters with
 9, 9, 8, 8, 8 and 6 shards. Leaders are now passed along chains until no two masters differ by more
 than one.

@@ -11,7 +11,7 @@ putting, overwriting and getting 256 KiB values (one run, on a shared machine):
 The 6.1 s is two of the 3 s for which a leader then waited on a repair that had failed. A failed
 repair is now reported.
 
-`tests/e2e/test_rolling_restart.py` restarts every node in turn, without a pause, under the main job.
+`tests/cluster/upgrades/test_rolling_restart.py` restarts every node in turn, without a pause, under the main job.
 It passed at load 1. At load 5, with 128 MiB pools, up to 0.04% of puts were refused, some on hosts
 that were not restarting. There were two causes, and the first hid the second.
 

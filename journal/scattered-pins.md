@@ -76,6 +76,6 @@ all its blocks at once. With [the window](window.md), that check passed.
 `Space.ABlockGetsAllTheRoomThatPinsAndLeasesLeave` builds pools with random pins, leases and cached copies, works out
 the widest room from a map of its own, and asks for exactly that. It passed on 20,000 pools, and runs 500.
 
-The simulator slides only 3 times in 150 seeds, so `tests/e2e/test_sliding.py` makes real owners slide in every round, while gets, streams and
+The simulator slides only 3 times in 150 seeds, so `tests/cluster/space/test_sliding.py` makes real owners slide in every round, while gets, streams and
 copies check every byte. An owner that unpublishes a block only after sliding it failed that test in 5 runs of 5. In a longer run,
 three owners slid or moved 78 GB in 150 s, beside remote reads and a fast scrub. None of 264,000 reads was wrong, no pin was lost, and no copy was condemned.

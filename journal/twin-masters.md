@@ -74,4 +74,4 @@ comes back after its predecessor has taken the name again.
 
 The simulator pauses a master, starts a twin on an empty, cloned or old disk with an unrelated clock,
 wakes the first, and splits the cluster between them. With `fence-old-runs` switched off it fails.
-`tests/e2e/test_recovery.py` does it on real processes.
+`tests/cluster/recovery/test_recovery.py` does it on real processes.

@@ -36,7 +36,7 @@ struct Commons {
 };
 
 // An owner with no pool and no workers. Its links, leases, quorum reads and writes are the real
-// owner's code. tests/e2e/test_control_load.py holds the rest to what real owners send.
+// owner's code. tests/cluster/benchmarks/test_control_load.py holds the rest to what real owners send.
 class SyntheticOwner : private net::LinkEvents {
  public:
   struct Options {
