@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "owner/core/repair/audit_plan.h"
+#include "owner/core/integrity/audit_plan.h"
 
 namespace poolkv::bench::control {
 

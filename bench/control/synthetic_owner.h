@@ -8,10 +8,10 @@
 #include "bench/control/requests.h"
 #include "bench/control/tally.h"
 #include "net/links/links.h"
-#include "owner/core/read/chain_probes.h"
-#include "owner/core/read/quorum_reads.h"
+#include "owner/core/metadata/chain_probes.h"
+#include "owner/core/metadata/quorum_reads.h"
+#include "owner/core/metadata/shard_writes.h"
 #include "owner/core/reclaim/claims.h"
-#include "owner/core/write/shard_writes.h"
 
 namespace poolkv::bench::control {
 
@@ -36,7 +36,8 @@ struct Commons {
 };
 
 // An owner with no pool and no workers. Its links, leases, quorum reads and writes are the real
-// owner's code. tests/cluster/benchmarks/test_control_load.py holds the rest to what real owners send.
+// owner's code. tests/cluster/benchmarks/test_control_load.py holds the rest to what real owners
+// send.
 class SyntheticOwner : private net::LinkEvents {
  public:
   struct Options {

@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "bench/common/histogram.h"
-#include "owner/core/cluster/master_traffic.h"
+#include "owner/core/masters/master_traffic.h"
 
 namespace poolkv::bench::control {
 

@@ -1,49 +1,49 @@
 add_library(poolkv_owner_core STATIC
   alarms.cc
-  read/attempts.cc
-  read/chain_probes.cc
-  repair/audit_plan.cc
-  repair/auditor.cc
+  copies/allocation_queue.cc
   copies/copies.cc
   copies/copy_table.cc
-  copies/inheritance.cc
-  write/deletes.cc
   copies/evictor.cc
+  copies/inheritance.cc
+  integrity/audit_plan.cc
+  integrity/auditor.cc
+  integrity/disowns.cc
+  integrity/scrubber.cc
+  integrity/verifier.cc
+  masters/allegiance.cc
+  masters/hedge_policy.cc
+  masters/master_links.cc
+  masters/suspect_disks.cc
+  metadata/chain_probes.cc
+  metadata/lookups.cc
+  metadata/quorum_reads.cc
+  metadata/quorum_tally.cc
+  metadata/shard_writes.cc
+  owner.cc
+  peers/backlogs.cc
+  peers/fleet.cc
+  peers/link_warmer.cc
+  peers/prober.cc
+  read/attempts.cc
   read/fetcher.cc
-  cluster/allegiance.cc
-  cluster/backlogs.cc
-  cluster/departure.cc
-  cluster/fleet.cc
-  cluster/link_warmer.cc
   read/lender.cc
   read/loan_plan.cc
-  read/lookups.cc
-  cluster/master_links.cc
-  cluster/prober.cc
-  cluster/suspect_disks.cc
-  owner.cc
-  write/existing_values.cc
-  write/puts.cc
-  read/quorum_tally.cc
-  cluster/hedge_policy.cc
-  read/quorum_reads.cc
   read/reader_cap.cc
   read/reads.cc
+  read/recent_keys.cc
+  read/sender.cc
   reclaim/claims.cc
   reclaim/reclaimer.cc
   reclaim/restart.cc
+  repair/departure.cc
   repair/repairs.cc
-  repair/disowns.cc
-  repair/scrubber.cc
+  write/deletes.cc
+  write/existing_values.cc
+  write/puts.cc
   write/replicas.cc
   write/reservations.cc
-  read/recent_keys.cc
-  read/sender.cc
-  write/shard_writes.cc
-  copies/allocation_queue.cc
   write/save_credit.cc
   write/twins.cc
-  write/verifier.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree
                                                absl::flat_hash_map absl::inlined_vector)

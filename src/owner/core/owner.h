@@ -1,14 +1,14 @@
 #pragma once
 
 #include "base/ticker.h"
-#include "owner/core/cluster/departure.h"
-#include "owner/core/cluster/prober.h"
 #include "owner/core/copies/evictor.h"
 #include "owner/core/copies/inheritance.h"
+#include "owner/core/peers/prober.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
 #include "owner/core/reclaim/reclaimer.h"
 #include "owner/core/reclaim/restart.h"
+#include "owner/core/repair/departure.h"
 #include "owner/core/repair/repairs.h"
 #include "owner/core/write/deletes.h"
 #include "owner/core/write/puts.h"

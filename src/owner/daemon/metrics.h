@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/cluster/master_traffic.h"
+#include "owner/core/masters/master_traffic.h"
 #include "owner/core/read/direct_counts.h"
 #include "pool/pool.h"
 #include "protocol/fleet.h"

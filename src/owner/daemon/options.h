@@ -1,7 +1,7 @@
 #pragma once
 
 #include "net/io/address.h"
-#include "owner/core/repair/scrubber.h"
+#include "owner/core/integrity/scrubber.h"
 #include "owner/ipc/gateway.h"
 #include "pool/edac.h"
 #include "service/daemon.h"

@@ -1,4 +1,4 @@
-#include "owner/core/cluster/link_warmer.h"
+#include "owner/core/peers/link_warmer.h"
 
 #include <gtest/gtest.h>
 

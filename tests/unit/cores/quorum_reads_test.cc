@@ -1,4 +1,4 @@
-#include "owner/core/read/quorum_reads.h"
+#include "owner/core/metadata/quorum_reads.h"
 
 #include <gtest/gtest.h>
 

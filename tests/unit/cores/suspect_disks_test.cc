@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "master/core/membership/owner_links.h"
-#include "owner/core/cluster/master_links.h"
+#include "owner/core/masters/master_links.h"
 
 namespace poolkv {
 namespace {

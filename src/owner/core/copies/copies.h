@@ -4,9 +4,9 @@
 
 #include <deque>
 
-#include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
 #include "owner/core/copies/copy.h"
+#include "owner/core/masters/master_links.h"
 
 namespace poolkv::owner {
 

@@ -2,10 +2,10 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/allocation_queue.h"
+#include "owner/core/metadata/retry_budget.h"
+#include "owner/core/peers/fleet.h"
 #include "owner/core/read/attempts.h"
-#include "owner/core/read/retry_budget.h"
 
 namespace poolkv::owner {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/cluster/fleet.h"
+#include "owner/core/peers/fleet.h"
 #include "owner/core/read/recent_keys.h"
 
 namespace poolkv::owner {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "owner/core/integrity/auditor.h"
+#include "owner/core/metadata/lookups.h"
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lender.h"
-#include "owner/core/read/lookups.h"
 #include "owner/core/read/read_line.h"
-#include "owner/core/repair/auditor.h"
 
 namespace poolkv::owner {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "owner/core/read/lookups.h"
+#include "owner/core/integrity/disowns.h"
+#include "owner/core/metadata/lookups.h"
 #include "owner/core/read/reader_cap.h"
-#include "owner/core/repair/disowns.h"
 
 namespace poolkv::owner {
 

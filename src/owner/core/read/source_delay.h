@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "owner/core/cluster/fleet.h"
+#include "owner/core/peers/fleet.h"
 #include "owner/core/read/attempts.h"
 
 namespace poolkv::owner {

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "owner/core/cluster/master_links.h"
+#include "owner/core/masters/master_links.h"
 
 namespace poolkv::owner {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "owner/core/cluster/fleet.h"
+#include "owner/core/integrity/scrubber.h"
+#include "owner/core/peers/fleet.h"
 #include "owner/core/reclaim/claims.h"
-#include "owner/core/repair/scrubber.h"
 
 namespace poolkv::owner {
 

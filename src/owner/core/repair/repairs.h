@@ -1,7 +1,7 @@
 #pragma once
 
-#include "owner/core/repair/auditor.h"
-#include "owner/core/repair/scrubber.h"
+#include "owner/core/integrity/auditor.h"
+#include "owner/core/integrity/scrubber.h"
 #include "owner/core/write/replicas.h"
 
 namespace poolkv::owner {

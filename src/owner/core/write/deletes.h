@@ -1,7 +1,7 @@
 #pragma once
 
 #include "owner/core/context.h"
-#include "owner/core/write/shard_writes.h"
+#include "owner/core/metadata/shard_writes.h"
 #include "owner/core/write/write_receipt.h"
 
 namespace poolkv::owner {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "owner/core/read/lookups.h"
-#include "owner/core/write/verifier.h"
+#include "owner/core/integrity/verifier.h"
+#include "owner/core/metadata/lookups.h"
 
 namespace poolkv::owner {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "owner/core/cluster/fleet.h"
-#include "owner/core/repair/auditor.h"
+#include "owner/core/integrity/auditor.h"
+#include "owner/core/metadata/shard_writes.h"
+#include "owner/core/peers/fleet.h"
 #include "owner/core/write/reservations.h"
-#include "owner/core/write/shard_writes.h"
 #include "owner/core/write/write_receipt.h"
 
 namespace poolkv::owner {

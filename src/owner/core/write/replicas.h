@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "owner/core/metadata/shard_writes.h"
 #include "owner/core/read/fetcher.h"
-#include "owner/core/write/shard_writes.h"
 
 namespace poolkv::owner {
 

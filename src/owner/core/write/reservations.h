@@ -2,11 +2,11 @@
 
 #include <map>
 
-#include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/allocation_queue.h"
+#include "owner/core/metadata/shard_writes.h"
+#include "owner/core/peers/fleet.h"
 #include "owner/core/write/existing_values.h"
 #include "owner/core/write/save_credit.h"
-#include "owner/core/write/shard_writes.h"
 #include "owner/core/write/twins.h"
 #include "owner/space/placement/placer.h"
 

@@ -3,8 +3,8 @@
 #include <list>
 #include <map>
 
-#include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
+#include "owner/core/masters/master_links.h"
 
 namespace poolkv::owner {
 

@@ -1,0 +1,90 @@
+#include "owner/core/integrity/auditor.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// One that is still on its way without a current grant would otherwise stay, unheard of, for ever.
+bool is_here_or_due(const Copy& copy) {
+  return !copy.ended && (copy.whole || copy.grant != Epoch{} || copy.is_from_quorum);
+}
+
+AuditPlan::Kind kind_of(const Copy& copy) {
+  using enum AuditPlan::Kind;
+  if (!copy.whole) {
+    return kArriving;
+  }
+  return copy.role == Role::kSaved ? kSaved : copy.role == Role::kPending ? kUndecided : kCached;
+}
+
+protocol::Record record_of(const Copy& copy) {
+  return {copy.value, copy.holders, copy.pinned};
+}
+
+}  // namespace
+
+Auditor::Auditor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
+    : context_(context),
+      links_(links),
+      copies_(copies),
+      lookups_(lookups),
+      plan_(context, links,
+            {.list = std::bind_front(&Auditor::list, this),
+             .grant_again = std::bind_front(&Auditor::grant_again, this),
+             .look_up = std::bind_front(&Auditor::look_up, this)}) {}
+
+std::vector<AuditPlan::Item> Auditor::list(GroupId shard) const {
+  std::vector<AuditPlan::Item> items;
+  for (const SlotId slot : copies_.in_shard(shard)) {
+    if (const Copy& copy = copies_.by_slot()[raw(slot)]; is_here_or_due(copy)) {
+      items.push_back({copy.value.id, kind_of(copy), copies_.has_current_grant(copy),
+                       protocol::bucket_of(copy.value.key), fingerprint_of(record_of(copy))});
+    }
+  }
+  return items;
+}
+
+// The leader has told of every change to the record since its sums, as it does to any holder.
+void Auditor::grant_again(GroupId /*shard*/, WriteId value) {
+  if (const Hold copy = copies_.find(value); copy && copy->role == Role::kSaved) {
+    copies_.apply_record(*copy, record_of(*copy), /*granted=*/true);
+  }
+}
+
+bool Auditor::look_up(GroupId /*shard*/, WriteId value) {
+  const Copy* copy = copies_.peek(value);
+  return copy != nullptr && audit(*copy);
+}
+
+void Auditor::keep_as_cache(Copy& copy, Role former) {
+  if (copy.role != former) {
+    return;
+  }
+  copy.role = Role::kCached;
+  copy.evicting = false;
+  copies_.refresh(copy);
+  audit(copy);
+}
+
+bool Auditor::audit(const Copy& copy) {
+  const GroupId shard = context_.shard_of(copy.value.key);
+  if (!is_here_or_due(copy) || copies_.has_current_grant(copy) || !links_.can_ask(shard)) {
+    return false;
+  }
+  // A pending copy's put may not have happened yet, so a lookup can confirm it but not refute it.
+  const bool was_committed = copy.role != Role::kPending;
+  lookups_.ask({.key = copy.value.key, .wants_grant = true}, Time::max(),
+               [this, shard, was_committed, id = copy.value.id](const Answer& answer) {
+                 if (answer.is_refused) {
+                   plan_.on_refused(shard, id);
+                   return;
+                 }
+                 const bool is_current = answer.found && answer.found->record.value.id == id;
+                 if (const Hold stale = was_committed && !is_current ? copies_.find(id) : Hold{}) {
+                   copies_.end(*stale);
+                 }
+               });
+  return true;
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,34 @@
+#include "owner/core/integrity/disowns.h"
+
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+void Disowns::disown(const protocol::Value& value) {
+  if (!enforced(Safeguard::kDisown) || !under_way_.insert(value.id).second) {
+    return;
+  }
+  ++context_.counters.disowned_copies;
+  context_.host.on_bad_copy(value, BadCopy::kDisowned);
+  const WriteId id = writes_.begin(value.key);
+  writes_.submit(value.key, id, protocol::Disown{id, value.key, value.id},
+                 [this, value](protocol::WriteOutcome /*outcome*/) { under_way_.erase(value.id); });
+}
+
+void Disowns::on_record(const protocol::Record& record) {
+  if (!protocol::names(record.holders, context_.self)) {
+    return;
+  }
+  if (const Copy* copy = copies_.peek(record.value.id); copy == nullptr || !copy->whole) {
+    disown(record.value);
+  }
+}
+
+void Disowns::ask_shard(const Digest& key) {
+  if (!lookups_.is_pending(key)) {
+    lookups_.ask({key}, context_.now + protocol::kServingLease, [](const Answer& /*answer*/) {});
+  }
+}
+
+}  // namespace poolkv::owner

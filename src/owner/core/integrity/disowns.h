@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+
+#include "owner/core/metadata/lookups.h"
+#include "owner/core/metadata/shard_writes.h"
+
+namespace poolkv::owner {
+
+// Takes this owner off the records of values that it has no good copy of.
+class Disowns {
+ public:
+  Disowns(Context& context, const Copies& copies, Lookups& lookups, ShardWrites& writes)
+      : context_(context), copies_(copies), lookups_(lookups), writes_(writes) {}
+
+  // The record has named this owner, whose copy is gone.
+  void disown(const protocol::Value& value);
+  // A leader has just sent the record. If it names this owner, there must be a whole copy.
+  void on_record(const protocol::Record& record);
+  // A peer says that the key's record names this owner. The leader's answer goes to `on_record`.
+  void ask_shard(const Digest& key);
+
+  bool is_under_way(WriteId value) const { return under_way_.contains(value); }
+
+ private:
+  Context& context_;
+  const Copies& copies_;
+  Lookups& lookups_;
+  ShardWrites& writes_;
+  std::set<WriteId> under_way_;
+};
+
+}  // namespace poolkv::owner

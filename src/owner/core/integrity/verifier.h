@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "owner/core/integrity/scrubber.h"
+#include "owner/core/peers/fleet.h"
+
+namespace poolkv::owner {
+
+// A record says who had a good copy once. A write that leaves the value in place is acknowledged
+// only when each of them has read its copy again. This asks other holders, and answers as one.
+class Verifier {
+ public:
+  using Done = std::function<void(bool has_all_copies)>;
+
+  Verifier(Context& context, Fleet& fleet, const Copies& copies, Disowns& disowns,
+           Scrubber& scrubber)
+      : context_(context), fleet_(fleet), copies_(copies), disowns_(disowns), scrubber_(scrubber) {}
+
+  // True only if every holder had a good copy at some moment between this call and `done`, which
+  // may be called at once. False proves nothing: a holder may merely be slow.
+  void verify(const protocol::Record& record, Done done);
+
+  void on_verify(const protocol::Verify& request);
+  void on_verified(const protocol::Verified& answer);
+
+ private:
+  struct Verification {
+    std::vector<Incarnation> unheard;
+    Done done;
+    Alarms::Handle timeout;
+  };
+
+  bool counts_as_holder(WriteId value) const;
+  void answer(const protocol::Verify& request, bool ok);
+  void finish(protocol::VerificationId id, bool has_all_copies);
+
+  Context& context_;
+  Fleet& fleet_;
+  const Copies& copies_;
+  Disowns& disowns_;
+  Scrubber& scrubber_;
+  std::map<protocol::VerificationId, Verification> verifications_;
+  protocol::VerificationId last_id_{};
+};
+
+}  // namespace poolkv::owner

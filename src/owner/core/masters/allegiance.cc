@@ -1,0 +1,164 @@
+#include "owner/core/masters/allegiance.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+using protocol::Affiliation;
+using protocol::FleetId;
+
+void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Time now) {
+  links_.at(link).disk = affiliation.disk;
+  links_.at(link).heard = now;
+  if (affiliation.asked > now - protocol::kLateAnswer) {
+    links_.at(link).answered_in_time = now;
+  }
+  if (affiliation.fleet == FleetId{}) {
+    return;
+  }
+  links_.at(link).said = affiliation;
+  if (root_heard_ == Time{} || (affiliation.fleet == own_.fleet && affiliation.leads_root)) {
+    root_heard_ = now;
+  }
+  take_news();
+}
+
+bool Allegiance::choose(Time now) {
+  if (has_chosen()) {
+    return false;
+  }
+  for (const auto& [id, link] : links_) {
+    if (link.said.fleet != FleetId{} && has_most_of(configured_, link.said.fleet)) {
+      own_.fleet = link.said.fleet;
+      root_heard_ = now;
+      take_news();
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Allegiance::resume(FleetId fleet) {
+  if (!has_chosen()) {
+    own_.fleet = fleet;
+  }
+  return has_chosen() && own_.fleet == fleet;
+}
+
+bool Allegiance::has_found_root() const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    return link.said.fleet == own_.fleet && link.said.leads_root &&
+           link.said.version >= own_.version &&
+           addresses_of_masters().contains(link.master.address);
+  });
+}
+
+bool Allegiance::is_own(LinkId link) const {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second.is_at_masters_address &&
+         found->second.said.fleet == own_.fleet;
+}
+
+protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
+  const Link& link = links_.at(id);
+  const bool is_answered =
+      link.said.fleet != FleetId{} && now - link.answered_in_time < protocol::kCheckInTimeout;
+  protocol::CheckIn check_in{
+      own_.fleet, is_answered && (link.is_at_masters_address || !has_chosen()), own_.version};
+  if (link.said.fleet == own_.fleet ? link.said.version < own_.version
+                                    : link.said.fleet != FleetId{}) {
+    check_in.masters = own_.masters;
+  }
+  check_in.heard = disks_heard(link, now);
+  check_in.sent = now;
+  return check_in;
+}
+
+// The founders of two fleets have the same ids, so a master is told only of its own fleet's. One
+// that has none yet is told of this owner's, and so is one that has missed a reset.
+std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const {
+  const FleetId fleet = asker.said.fleet != FleetId{} ? asker.said.fleet : own_.fleet;
+  std::vector<MasterId> disks;
+  for (const auto& [id, link] : links_) {
+    const bool is_of_fleet = &link == &asker || (fleet != FleetId{} && link.said.fleet == fleet) ||
+                             (is_kin(asker.said) && link.said.fleet == own_.fleet);
+    const Duration lately = &link == &asker ? protocol::kCheckInTimeout : kMasterGoneAfter;
+    if (is_of_fleet && link.disk != MasterId{} && now - link.heard < lately) {
+      disks.push_back(link.disk);
+    }
+  }
+  return disks;
+}
+
+bool Allegiance::is_orphaned(Time now) const {
+  return has_chosen() && std::ranges::none_of(links_, [&](const auto& entry) {
+           const Link& link = entry.second;
+           return link.said.fleet == own_.fleet && now - link.heard < kMasterGoneAfter;
+         });
+}
+
+std::vector<LinkId> Allegiance::foreign_links() const {
+  std::vector<LinkId> foreign;
+  for (const auto& [id, link] : links_) {
+    if (has_chosen() && link.said.fleet != FleetId{} && link.said.fleet != own_.fleet) {
+      foreign.push_back(id);
+    }
+  }
+  return foreign;
+}
+
+std::optional<Affiliation> Allegiance::successor(Time now) const {
+  for (const LinkId id : foreign_links()) {
+    const Affiliation& other = links_.at(id).said;
+    const bool is_by_founding = now - root_heard_ > kRootGoneAfter && other.leads_root &&
+                                has_most_of(addresses_of_masters(), other.fleet) &&
+                                !has_most_of(configured_, own_.fleet);
+    if (is_kin(other) ? other.version > own_.version : is_by_founding) {
+      return other;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Allegiance::is_kin(const Affiliation& other) const {
+  return own_.origin != FleetId{} && other.origin == own_.origin;
+}
+
+void Allegiance::take_news() {
+  for (const auto& [id, link] : links_) {
+    if (link.said.fleet == own_.fleet && link.said.version > own_.version &&
+        !link.said.masters.empty()) {
+      own_ = link.said;
+    }
+  }
+  for (auto& [id, link] : links_) {
+    if (std::ranges::count(own_.masters, link.master.address, &protocol::MasterInfo::address) > 0) {
+      link.is_at_masters_address = true;
+    }
+  }
+}
+
+// The configured ones stand in until a master has told them.
+Allegiance::Addresses Allegiance::addresses_of_masters() const {
+  Addresses addresses;
+  for (const protocol::MasterInfo& master : own_.masters) {
+    addresses.insert(master.address);
+  }
+  return addresses.empty() ? configured_ : addresses;
+}
+
+// A master that answers at two of them counts once.
+bool Allegiance::has_most_of(const Addresses& addresses, FleetId fleet) const {
+  std::set<std::string_view> names;
+  for (const auto& [id, link] : links_) {
+    if (link.said.fleet == fleet && addresses.contains(link.master.address)) {
+      names.insert(link.master.name);
+    }
+  }
+  return 2 * names.size() > addresses.size();
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,360 @@
+#include "owner/core/masters/master_links.h"
+
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+using protocol::ShardRequest;
+
+namespace {
+
+// No calm fleet has a round trip of twice the first, and a renewal can spare the second.
+constexpr Duration kShortestGap = 2ms;
+constexpr Duration kLongestGap = 50ms;
+// A frame costs a master as much as a dozen lookups, so there is little to gain beyond this.
+constexpr size_t kMessagesInFullFrame = 32;
+
+}  // namespace
+
+void MasterLinks::remember(std::span<const Sighting> sightings) {
+  for (const Sighting& seen : sightings) {
+    groups_.push_back({.term = seen.term, .seen = seen});
+  }
+}
+
+std::vector<Sighting> MasterLinks::sightings() const {
+  std::vector<Sighting> all;
+  std::ranges::transform(groups_, std::back_inserter(all), &Group::seen);
+  return all;
+}
+
+void MasterLinks::on_link_up(LinkId link, DialledMaster master, Format format) {
+  allegiance_.on_link_up(link, std::move(master));
+  outbox_.open(link, format);
+  links_.insert(link);
+  outbox_.send(link, protocol::Hello{state_.secret});
+  check_in(link);
+}
+
+void MasterLinks::on_link_down(LinkId link) {
+  outbox_.close(link);
+  links_.erase(link);
+  told_sightings_.erase(link);
+  hedge_policy_.on_link_down(link);
+  allegiance_.on_link_down(link);
+  suspect_disks_.on_link_down(link);
+  // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
+  for (size_t id = 0; id < groups_.size(); ++id) {
+    if (groups_[id].link == link) {
+      groups_[id].link = LinkId{};
+      groups_[id].cut_off_at = state_.now;
+      hooks_.cut_off(static_cast<GroupId>(id));
+    }
+  }
+}
+
+void MasterLinks::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
+  protocol::Affiliation taken = affiliation;
+  if (affiliation.fleet == allegiance_.fleet() && !accepts(kRootGroup, affiliation.lineage)) {
+    taken.masters.clear();  // They would be the former ones, whatever version they claim.
+  }
+  allegiance_.on_affiliation(link, taken, state_.now);
+  if (affiliation.fleet == allegiance_.fleet() || affiliation.fleet == protocol::FleetId{}) {
+    judge_disk(link, affiliation);
+  }
+}
+
+void MasterLinks::judge_disk(LinkId link, const protocol::Affiliation& affiliation) {
+  const bool suspected_all = suspect_disks_.suspects_all();
+  if (suspect_disks_.on_answer(link, affiliation.disk, affiliation.standings)) {
+    check_in();
+    ask_who_leads();
+  }
+  if (!suspected_all && suspect_disks_.suspects_all()) {
+    give_up_leases();
+  }
+}
+
+void MasterLinks::ask_who_leads() {
+  for (const LinkId link : links_) {
+    outbox_.send(link, protocol::Hello{state_.secret});
+  }
+}
+
+bool MasterLinks::accepts(GroupId id, const Lineage& lineage) const {
+  return lineage.has(stamp(id)) || !enforced(Safeguard::kOwnersWitness);
+}
+
+void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
+  groups_.resize(std::max<size_t>(groups_.size(), raw(leading.group) + 1));
+  Group& group = groups_[raw(leading.group)];
+  if (!accepts(leading.group, leading.lineage) || suspect_disks_.suspects(link)) {
+    return;
+  }
+  // A true leader has all that was committed in earlier terms. So if this one has news, any that
+  // claimed a later term was false.
+  const bool has_news =
+      leading.lineage.newest() > group.seen.stamp && enforced(Safeguard::kOwnersWitness);
+  if (has_news) {
+    group.seen.stamp = leading.lineage.newest();
+    told_sightings_.clear();
+    hooks_.sighted(leading.group, group.seen);
+  }
+  if ((leading.term < group.term && !has_news) ||
+      (leading.term == group.term && link == group.link)) {
+    return;
+  }
+  group.term = leading.term;
+  witness(leading.group, leading.term);
+  group.link = link;
+  if (leading.group != kRootGroup) {
+    start_epoch(leading.group);
+    renew_lease(leading.group);
+  }
+}
+
+bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) const {
+  const Group& shard = group(reply.shard);
+  return reply.shard != kRootGroup && raw(reply.shard) <= state_.settings.shards &&
+         state_.self != Incarnation{} && link == shard.link && reply.epoch == shard.epoch;
+}
+
+void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
+  Group& group = groups_[raw(shard)];
+  const bool was_serving = can_ask(shard);
+  hedge_policy_.on_sign_of_life(group.link, state_.now);
+  const Time sent = std::min(renewed.sent, state_.now);
+  if (was_serving) {  // So the round trip stays current in an owner that looks nothing up.
+    const Time asked = std::max(sent, state_.now - protocol::kServingLease);
+    hedge_policy_.on_answer(group.link, asked, state_.now);
+  }
+  group.deadline = std::max(group.deadline, sent + protocol::kServingLease);
+  group.roster = std::max(group.roster, renewed.roster);
+  group.admitted_saves = renewed.admitted_saves;
+  group.has_been_whole |= renewed.is_whole;
+  witness(shard, renewed.reign);
+  hooks_.show_lease(shard, group.epoch, group.deadline);
+  if (!was_serving && can_ask(shard)) {
+    hooks_.serving(shard);
+  }
+}
+
+// A master that goes back in time loses its links, so it need not hear of every entry meanwhile.
+void MasterLinks::witness(GroupId id, Reign reign) {
+  if (reign == Reign{}) {
+    return;
+  }
+  Sighting& seen = groups_[raw(id)].seen;
+  if (reign.first == seen.reign.first && seen.reign_after == seen.stamp) {
+    if (reign.last <= seen.reign.last) {
+      return;
+    }
+    seen.reign.last = reign.last;
+  } else {
+    seen = {seen.stamp, reign, seen.stamp, seen.term};
+    told_sightings_.clear();
+  }
+  hooks_.sighted(id, seen);
+}
+
+void MasterLinks::witness(GroupId id, Term term) {
+  if (term > group(id).seen.term) {
+    groups_.resize(std::max<size_t>(groups_.size(), raw(id) + 1));
+    groups_[raw(id)].seen.term = term;
+    told_sightings_.clear();
+    hooks_.sighted(id, group(id).seen);
+  }
+}
+
+void MasterLinks::on_lapsed(GroupId shard) {
+  const bool had_lease = group(shard).deadline != Time{};
+  start_epoch(shard);
+  // A leader that refuses one epoch after another is asked again by `renew`, not at once.
+  if (had_lease) {
+    renew_lease(shard);
+  }
+}
+
+void MasterLinks::confirm_revocation(GroupId shard) {
+  Group& group = groups_[raw(shard)];
+  ++group.revocations;
+  if (!std::exchange(group.owes_confirmation, true)) {
+    owing_.push_back(shard);
+  }
+}
+
+void MasterLinks::confirm_now(GroupId shard) {
+  send(shard, protocol::Confirm{group(shard).revocations});
+}
+
+std::vector<GroupId> MasterLinks::unleased_shards(Time now) const {
+  std::vector<GroupId> shards;
+  for (size_t id = 1; id <= state_.settings.shards; ++id) {
+    if (const auto shard = static_cast<GroupId>(id); !has_lease(shard, now)) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+size_t MasterLinks::shards_never_whole() const {
+  return state_.settings.shards - std::ranges::count(groups_, true, &Group::has_been_whole);
+}
+
+bool MasterLinks::can_ask(GroupId shard) const {
+  return group(shard).link != LinkId{} && has_lease(shard, state_.now);
+}
+
+bool MasterLinks::is_prompt(GroupId shard) const {
+  // Above a busy machine's hiccups, and a small part of what a pool's headroom lasts.
+  constexpr Duration kLongWait = 10ms;
+  return can_ask(shard) && state_.now - leaderless_since(shard).value_or(state_.now) < kLongWait;
+}
+
+bool MasterLinks::are_all_failing_over() const {
+  constexpr Duration kLongestFailover = 1s;
+  Time latest;
+  for (size_t id = 1; id <= state_.settings.shards; ++id) {
+    const auto shard = static_cast<GroupId>(id);
+    if (is_prompt(shard)) {
+      return false;
+    }
+    latest = std::max(latest, leaderless_since(shard).value_or(Time{}));
+  }
+  return state_.now < latest + kLongestFailover;
+}
+
+std::optional<Time> MasterLinks::leaderless_since(GroupId shard) const {
+  return can_ask(shard) ? hedge_policy_.overdue_since(group(shard).link) : group(shard).cut_off_at;
+}
+
+std::vector<LinkId> MasterLinks::all() const {
+  std::vector<LinkId> links;
+  for (const LinkId link : links_) {
+    if (allegiance_.is_own(link) && !suspect_disks_.suspects(link)) {
+      links.push_back(link);
+    }
+  }
+  return links;
+}
+
+void MasterLinks::send(GroupId shard, const Request& request) {
+  traffic_.count(group(shard).link, request);
+  outbox_.send(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_lazily(GroupId shard, const Request& request) {
+  traffic_.count(group(shard).link, request);
+  outbox_.send_lazily(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_to(LinkId link, protocol::ProbeChain probe) {
+  const size_t keys = probe.keys.size();
+  traffic_.count(link, MasterTraffic::kProbe, keys);
+  outbox_.send(link, std::move(probe), keys);
+}
+
+void MasterLinks::send_to_root(const protocol::ToMaster& message) {
+  outbox_.send(group(kRootGroup).link, message);
+}
+
+void MasterLinks::check_in() {
+  for (const LinkId link : links_) {
+    check_in(link);
+  }
+}
+
+void MasterLinks::check_in(LinkId link) {
+  protocol::CheckIn check_in = allegiance_.check_in(link, state_.now);
+  check_in.suspects_disk = suspect_disks_.suspects(link);
+  if (told_sightings_.insert(link).second || suspect_disks_.suspects_any()) {
+    check_in.sightings = sightings();
+  }
+  outbox_.send(link, check_in);
+}
+
+void MasterLinks::give_up_leases() {
+  for (size_t id = 0; id < groups_.size(); ++id) {
+    groups_[id].link = LinkId{};
+    if (const auto group = static_cast<GroupId>(id); group != kRootGroup) {
+      start_epoch(group);
+    }
+  }
+}
+
+// Nothing is transmitted before the next flush, and so not before the epochs are void.
+void MasterLinks::resign() {
+  for (size_t id = 1; id < groups_.size(); ++id) {
+    send(static_cast<GroupId>(id), protocol::Resign{});
+  }
+  if (enforced(Safeguard::kVoidBeforeResigning)) {
+    give_up_leases();
+  }
+}
+
+void MasterLinks::renew(bool all) {
+  if (all && (!has_root() || !has_every_lease(state_.now))) {
+    ask_who_leads();
+  }
+  for (size_t id = 1; id < groups_.size(); ++id) {
+    if (all || state_.now >= groups_[id].deadline) {
+      renew_lease(static_cast<GroupId>(id));
+    }
+  }
+}
+
+Time MasterLinks::flush() {
+  for (const GroupId shard : owing_) {
+    Group& group = groups_[raw(shard)];
+    group.owes_confirmation = false;
+    send_lazily(shard, protocol::Confirm{group.revocations});
+  }
+  owing_.clear();
+  if (outbox_.most_waiting() > 0) {
+    if (const Time next = next_frames(); state_.now < next) {
+      return next;
+    }
+    last_frames_ = state_.now;
+  }
+  outbox_.flush(state_.now, [&](LinkId link, ByteSpan batch) {
+    traffic_.count_frame(link);
+    hooks_.transmit(link, batch);
+  });
+  return Time::max();
+}
+
+// Where requests queue at the masters anyway, they may as well wait here for half a round trip, and
+// go as one frame. This is Nagle's algorithm, for all links at once.
+Time MasterLinks::next_frames() {
+  const Duration gap = std::min(hedge_policy_.usual_round_trip() / 2, kLongestGap);
+  const bool is_worth_waiting =
+      gap >= kShortestGap && outbox_.most_waiting() < kMessagesInFullFrame;
+  return is_worth_waiting ? last_frames_ + gap : Time{};
+}
+
+const MasterLinks::Group& MasterLinks::group(GroupId id) const {
+  static constexpr Group kUnheardOf;
+  return raw(id) < groups_.size() ? groups_[raw(id)] : kUnheardOf;
+}
+
+void MasterLinks::start_epoch(GroupId shard) {
+  Group& group = groups_[raw(shard)];
+  group.epoch = successor(group.epoch);
+  group.revocations = 0;
+  group.admitted_saves = kAll;
+  group.cut_off_at = state_.now;
+  // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
+  if (std::exchange(group.deadline, Time{}) != Time{}) {
+    hooks_.show_lease(shard, group.epoch, group.deadline);
+  }
+  hooks_.cut_off(shard);
+}
+
+void MasterLinks::renew_lease(GroupId shard) {
+  if (state_.self != Incarnation{}) {
+    send(shard, protocol::Renew{group(shard).term, state_.now, state_.fill});
+  }
+}
+
+}  // namespace poolkv::owner

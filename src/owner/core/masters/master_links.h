@@ -1,0 +1,144 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "owner/core/local_state.h"
+#include "owner/core/masters/allegiance.h"
+#include "owner/core/masters/hedge_policy.h"
+#include "owner/core/masters/master_traffic.h"
+#include "owner/core/masters/suspect_disks.h"
+#include "protocol/control.h"
+#include "protocol/outbox.h"
+
+namespace poolkv::owner {
+
+// Who leads each group, and this owner's serving lease on each shard.
+class MasterLinks {
+ public:
+  using Request = decltype(protocol::ShardRequest::body);
+
+  struct Hooks {
+    std::function<void(LinkId, ByteSpan batch)> transmit;
+    // Workers must see this before anything more is transmitted.
+    std::function<void(GroupId, Epoch, Time deadline)> show_lease;
+    // What was asked of the shard will not be answered. May come twice in a row.
+    std::function<void(GroupId)> cut_off;
+    // The shard can be asked again.
+    std::function<void(GroupId)> serving;
+    // It comes before anything is done on the strength of that sighting.
+    std::function<void(GroupId, const Sighting&)> sighted = [](GroupId, const Sighting&) {};
+  };
+
+  MasterLinks(const LocalState& state, Allegiance allegiance, Hooks hooks)
+      : state_(state), hooks_(std::move(hooks)), allegiance_(std::move(allegiance)) {}
+
+  // Before the first link: what the predecessors have seen of each group.
+  void remember(std::span<const Sighting> sightings);
+  std::vector<Sighting> sightings() const;
+
+  void on_link_up(LinkId link, DialledMaster master, Format format);
+  Format format_of(LinkId link) const { return outbox_.format_of(link); }
+  void on_link_down(LinkId link);
+  Allegiance& allegiance() { return allegiance_; }
+  const Allegiance& allegiance() const { return allegiance_; }
+  HedgePolicy& hedge_policy() { return hedge_policy_; }
+  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
+  void on_leading(LinkId link, const protocol::Leading& leading);
+  // False if the reply is from an older epoch, and so void.
+  bool is_current(LinkId link, const protocol::ShardReply& reply) const;
+  void on_renewed(GroupId shard, const protocol::Renewed& renewed);
+  // The group's leader has committed that much.
+  void witness(GroupId id, Reign reign);
+  // The group has had a leader in that term, so this owner will heed none in a lower one.
+  void witness(GroupId id, Term term);
+  void on_lapsed(GroupId shard);
+  // Call it once the value is unpublished.
+  void confirm_revocation(GroupId shard);
+  void confirm_now(GroupId shard);
+
+  Term term(GroupId shard) const { return group(shard).term; }
+  Stamp stamp(GroupId shard) const { return group(shard).seen.stamp; }
+  Epoch epoch(GroupId shard) const { return group(shard).epoch; }
+  LogIndex roster(GroupId shard) const { return group(shard).roster; }  // As of its lease.
+  Percent admitted_saves(GroupId shard) const { return group(shard).admitted_saves; }
+  bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
+  // When its lease or its epoch last ended, or else when the lease will.
+  Time served_until(GroupId shard) const {
+    return std::max(group(shard).deadline, group(shard).cut_off_at);
+  }
+  bool has_root() const { return group(kRootGroup).link != LinkId{}; }
+  std::vector<GroupId> unleased_shards(Time now) const;
+  bool has_every_lease(Time now) const { return unleased_shards(now).empty(); }
+  // How many shards have had some value short of copies ever since this owner joined.
+  size_t shards_never_whole() const;
+  bool can_ask(GroupId shard) const;
+  // The link to the shard's leader if it can be asked, and otherwise zero.
+  LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
+  // The same with or without a lease. Zero only if that link is down, or no leader is known.
+  LinkId last_leader(GroupId shard) const { return group(shard).link; }
+  // Whether the leader can be asked, and has kept no lookup waiting for long.
+  bool is_prompt(GroupId shard) const;
+  // Whether no shard is prompt, though one was so lately that an election may be under way.
+  bool are_all_failing_over() const;
+  // Since when the shard has had no leader that answers. Empty if it has one.
+  std::optional<Time> leaderless_since(GroupId shard) const;
+  std::vector<LinkId> all() const;
+  const MasterTraffic& traffic() const { return traffic_; }
+
+  void send(GroupId shard, const Request& request);
+  void send_lazily(GroupId shard, const Request& request);
+  void send_to(LinkId link, const protocol::ToMaster& message) { outbox_.send(link, message); }
+  void send_to(LinkId link, protocol::ProbeChain probe);
+  void send_to_root(const protocol::ToMaster& message);
+
+  // Tells every master which fleet this owner is of, and asks the same of it.
+  void check_in();
+  // Ends every lease, and forgets every leader.
+  void give_up_leases();
+  // The same for good, and so that the leaders need not wait for those leases to run out.
+  void resign();
+  // Renews every lease if `all`, and otherwise those that have lapsed.
+  void renew(bool all);
+  // Returns when to call it again, if it has held something back.
+  Time flush();
+
+ private:
+  struct Group {
+    Term term{};
+    Sighting seen;
+    LinkId link{};
+    Epoch epoch{};
+    Time deadline;
+    LogIndex roster{};
+    Time cut_off_at;
+    Percent admitted_saves = kAll;
+    uint64_t revocations = 0;  // In this epoch.
+    bool owes_confirmation = false;
+    bool has_been_whole = false;
+  };
+
+  const Group& group(GroupId id) const;
+  bool accepts(GroupId id, const Lineage& lineage) const;
+  void judge_disk(LinkId link, const protocol::Affiliation& affiliation);
+  void ask_who_leads();
+  void check_in(LinkId link);
+  Time next_frames();
+  void start_epoch(GroupId shard);
+  void renew_lease(GroupId shard);
+
+  const LocalState& state_;
+  Hooks hooks_;
+  protocol::Outbox<protocol::ToMaster> outbox_;
+  MasterTraffic traffic_;
+  Time last_frames_;
+  std::set<LinkId> links_;
+  std::set<LinkId> told_sightings_;
+  HedgePolicy hedge_policy_;
+  Allegiance allegiance_;
+  SuspectDisks suspect_disks_;
+  std::vector<Group> groups_;
+  std::vector<GroupId> owing_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,141 @@
+#include "owner/core/metadata/shard_writes.h"
+
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// For each shard. The window bounds the master's queues, and the backlog this owner's.
+constexpr size_t kWindow = 64;
+constexpr size_t kBacklog = 4096;
+constexpr Duration kLongestQueueing = 1s;  // Behind a full window; an outage does not count.
+
+}  // namespace
+
+WriteId ShardWrites::begin(const Digest& key) {
+  const WriteId id{state_.self, ++last_sequence_};
+  shards_[state_.shard_of(key)].undecided[id] = {};
+  return id;
+}
+
+void ShardWrites::submit(const Digest& key, WriteId id, const Write& write, Done done) {
+  Shard& shard = shards_[state_.shard_of(key)];
+  Entry& entry = shard.undecided[id];
+  entry.done = std::move(done);
+  if (!entry.write) {
+    entry.key = key;
+    entry.write = write;
+    entry.submitted = state_.now;
+    shard.queued.insert(id);
+    send_queued(state_.shard_of(key));
+  }
+}
+
+bool ShardWrites::withdraw(const Digest& key, WriteId id) {
+  Shard& shard = shards_[state_.shard_of(key)];
+  Entry& entry = shard.undecided.at(id);
+  if (entry.ever_sent) {
+    entry.write = protocol::Abort{id, key, state_.self};
+    return false;
+  }
+  shard.undecided.erase(id);
+  shard.queued.erase(id);
+  return true;
+}
+
+bool ShardWrites::is_overloaded(const Digest& key) {
+  const GroupId id = state_.shard_of(key);
+  const Shard& shard = shards_[id];
+  const bool is_falling_behind =
+      !shard.queued.empty() && shard.in_flight == kWindow &&
+      state_.now -
+              std::max(shard.serving_since, shard.undecided.at(*shard.queued.begin()).submitted) >
+          kLongestQueueing;
+  return is_falling_behind || is_shed(id) || shard.undecided.size() >= kBacklog;
+}
+
+bool ShardWrites::is_failing_over(const Digest& key) const {
+  const std::optional<Time> since = links_.leaderless_since(state_.shard_of(key));
+  return !can_send(key) || (since && state_.now - *since > protocol::kRenewalInterval);
+}
+
+bool ShardWrites::is_long_cut_off(const Digest& key) const {
+  return state_.now > links_.served_until(state_.shard_of(key)) + protocol::kServingLease;
+}
+
+// For a part of each period and not by lot, so that a chain's blocks, which come together, are
+// mostly all saved or all refused. Owners are at different points of the period.
+bool ShardWrites::is_shed(GroupId id) const {
+  const uint64_t step = state_.now.time_since_epoch() / (protocol::kRenewalInterval / kAll);
+  return (step + state_.identity.nonce) % kAll >= links_.admitted_saves(id);
+}
+
+void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
+  Shard& shard = shards_[id];
+  const auto found = shard.undecided.find(decided.id);
+  if (found == shard.undecided.end() || !found->second.ever_sent) {
+    return;
+  }
+  const Entry entry = std::move(found->second);
+  shard.undecided.erase(found);
+  shard.queued.erase(decided.id);
+  shard.in_flight -= entry.in_flight ? 1 : 0;
+  send_queued(id);
+  entry.done(entry.predates_reset ? protocol::WriteOutcome::kShardReset : decided.outcome);
+}
+
+void ShardWrites::on_cut_off(GroupId id) {
+  abort_if_reset(id);
+  Shard& shard = shards_[id];
+  shard.in_flight = 0;
+  for (auto& [write, entry] : shard.undecided) {
+    if (std::exchange(entry.in_flight, false)) {
+      shard.queued.insert(write);
+    }
+  }
+}
+
+void ShardWrites::on_serving(GroupId id) {
+  shards_[id].serving_since = state_.now;
+  send_queued(id);
+}
+
+// A shard that was restarted empty has forgotten which writes it applied. One that was applied and
+// then overwritten would come back if it were sent again.
+void ShardWrites::abort_if_reset(GroupId id) {
+  Shard& shard = shards_[id];
+  const protocol::Generation generation = protocol::generation_of(links_.term(id));
+  if (std::exchange(shard.generation, generation) == generation ||
+      !enforced(Safeguard::kAbortAfterReset)) {
+    return;
+  }
+  for (auto& [write, entry] : shard.undecided) {
+    if (entry.ever_sent && write.writer == state_.self) {
+      entry.write = protocol::Abort{write, entry.key, state_.self};
+      entry.predates_reset = true;
+    }
+  }
+}
+
+void ShardWrites::send_queued(GroupId id) {
+  Shard& shard = shards_[id];
+  // Only under a lease, so that without a quorum a write stays unsent and can be refused outright.
+  while (!shard.queued.empty() && shard.in_flight < kWindow && links_.can_ask(id)) {
+    Entry& entry = shard.undecided.at(shard.queued.extract(shard.queued.begin()).value());
+    entry.ever_sent = true;
+    entry.in_flight = true;
+    ++shard.in_flight;
+    std::visit(
+        [&](auto& write) {
+          if constexpr (requires { write.floor; }) {
+            write.floor = shard.undecided.lower_bound({state_.self, 0})->first.sequence;
+          }
+          links_.send(id, write);
+        },
+        *entry.write);
+  }
+}
+
+}  // namespace poolkv::owner

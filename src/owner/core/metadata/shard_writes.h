@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <set>
+
+#include "owner/core/masters/master_links.h"
+
+namespace poolkv::owner {
+
+// Writes on their way through the shards' logs. Each is sent again in every epoch until it is
+// decided, and the shard applies it once.
+class ShardWrites {
+ public:
+  using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Disown,
+                             protocol::Pin, protocol::Abort>;
+  using Done = std::function<void(protocol::WriteOutcome)>;
+
+  ShardWrites(const LocalState& state, MasterLinks& links) : state_(state), links_(links) {}
+
+  // An id for a write of this key. It must be submitted or withdrawn.
+  WriteId begin(const Digest& key);
+  // `id` comes from `begin`, or is the other owner's write that an Abort is about. `done` is never
+  // called at once.
+  void submit(const Digest& key, WriteId id, const Write& write, Done done);
+  // True if the write was never sent, and so never will happen. Otherwise it goes on to a decision,
+  // which from the next epoch on is asked to go against it.
+  [[nodiscard]] bool withdraw(const Digest& key, WriteId id);
+  // Whether a new write should be refused: its leader is shedding them, or too many wait here.
+  bool is_overloaded(const Digest& key);
+
+  // Whether this owner has a lease on the key's shard, and a link to its leader.
+  bool can_send(const Digest& key) const { return links_.can_ask(state_.shard_of(key)); }
+  // Whether it lacks those, or the leader has been silent for longer than load explains.
+  bool is_failing_over(const Digest& key) const;
+  // Whether it has had no lease for longer than a change of leader explains.
+  bool is_long_cut_off(const Digest& key) const;
+
+  void on_decided(GroupId id, const protocol::Decided& decided);
+  void on_cut_off(GroupId id);
+  void on_serving(GroupId id);
+
+ private:
+  struct Entry {
+    Digest key;
+    std::optional<Write> write;
+    Done done;
+    Time submitted;
+    bool ever_sent = false;
+    bool in_flight = false;
+    bool predates_reset = false;
+  };
+
+  struct Shard {
+    std::map<WriteId, Entry> undecided;
+    std::set<WriteId> queued;
+    size_t in_flight = 0;
+    Time serving_since;
+    protocol::Generation generation{};
+  };
+
+  bool is_shed(GroupId id) const;
+  void abort_if_reset(GroupId id);
+  void send_queued(GroupId id);
+
+  const LocalState& state_;
+  MasterLinks& links_;
+  absl::node_hash_map<GroupId, Shard> shards_;
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,226 @@
+#include "owner/core/peers/fleet.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/format_mark.h"
+#include "base/sabotage.h"
+
+namespace poolkv::owner {
+
+using protocol::Member;
+using protocol::OwnerState;
+
+Fleet::Fleet(Context& context, MasterLinks& links)
+    : context_(context),
+      links_(links),
+      has_inherited_(links.allegiance().resume(context.table.fleet())) {
+  if (has_inherited_ && enforced(Safeguard::kKeepSightings)) {
+    links.remember(context.table.sightings());
+  }
+}
+
+void Fleet::send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse) {
+  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse), stamp_});
+}
+
+void Fleet::on_update(const protocol::FleetUpdate& update) {
+  if (update.version < version_ || fenced_) {
+    return;
+  }
+  if (version_ == LogIndex{}) {
+    context_.settings = update.settings;
+  }
+  if (*update.format > context_.format) {
+    context_.format = *update.format;
+    context_.host.on_format_raised(context_.format);
+    mark_table();
+  }
+  version_ = update.version;
+  stamp_ = update.stamp;
+  for (const Member& member : update.changed) {
+    take_member(member);
+  }
+  if (!update.changed.empty()) {
+    list_live_owners();
+  }
+  check_own_place();
+}
+
+void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
+  links_.on_affiliation(link, affiliation);
+  if (fenced_) {
+    return;
+  }
+  if (const auto successor = links_.allegiance().successor(context_.now)) {
+    fenced_ = true;
+    links_.give_up_leases();
+    context_.host.on_fleet_replaced(*successor);
+  } else {
+    follow_masters();
+  }
+}
+
+bool Fleet::heeds(LinkId link) const {
+  return !fenced_ && (!has_resigned_ || leaving_) && links_.allegiance().is_own(link);
+}
+
+bool Fleet::is_leaving() const {
+  const Member* self = find(context_.self);
+  return leaving_ || (self != nullptr && self->leaving);
+}
+
+void Fleet::resign() {
+  has_resigned_ = true;
+  links_.resign();
+}
+
+protocol::PoolId Fleet::kept_pool() const {
+  const bool is_kept = is_pool_kept_ && context_.format >= Format::k11;
+  return protocol::PoolId{is_kept ? context_.table.id() : 0};
+}
+
+// Before the root hears of the pool, so that no heir ever has the bytes without the sightings.
+void Fleet::mark_table() {
+  std::vector<Sighting> sightings = links_.sightings();
+  // An unmarked table may have those of any fleet.
+  sightings.resize(std::max(sightings.size(), context_.table.sightings().size()));
+  for (size_t group = 0; const Sighting& seen : sightings) {
+    context_.table.set_sighting(static_cast<GroupId>(group++), seen);
+  }
+  context_.table.set_fleet(links_.allegiance().fleet());
+}
+
+const Member* Fleet::find(Incarnation owner) const {
+  const auto found = members_.find(owner);
+  return found != members_.end() ? &found->second : nullptr;
+}
+
+// A fence holds a whole lease after the shard has it, so a lease that runs then was given under a
+// roster with that fence.
+bool Fleet::knows_every_fence(const Digest& key) const {
+  const GroupId shard = context_.shard_of(key);
+  return links_.has_lease(shard, context_.now) && links_.roster(shard) <= version_;
+}
+
+bool Fleet::is_live(Incarnation owner) const {
+  const Member* member = find(owner);
+  return member != nullptr && member->state == OwnerState::kLive;
+}
+
+bool Fleet::is_present(Incarnation owner) const {
+  const Member* member = find(owner);
+  return member != nullptr && member->state != OwnerState::kSilent;
+}
+
+bool Fleet::are_all_away(const protocol::Holders& holders) const {
+  return std::ranges::all_of(protocol::named(holders), [&](Incarnation holder) {
+    return holder == protocol::kVacancy || (holder <= newest_ && !is_present(holder));
+  });
+}
+
+void Fleet::suspect(Incarnation owner, Duration span) {
+  if (find(owner) != nullptr) {
+    Suspicion& suspicion = suspects_.try_emplace(owner, Suspicion{context_.now}).first->second;
+    if (suspicion.latest + protocol::kSilentAfter < context_.now) {
+      suspicion.first = context_.now;
+    }
+    suspicion.latest = context_.now;
+    suspicion.until = std::max(suspicion.until, context_.now + span);
+  }
+}
+
+Duration Fleet::known_silence(Incarnation owner) const {
+  const auto found = suspects_.find(owner);
+  return found != suspects_.end() ? found->second.latest - found->second.first : Duration{};
+}
+
+bool Fleet::is_suspected(Incarnation owner) const {
+  const Member* member = find(owner);
+  const auto suspected = suspects_.find(owner);
+  return member == nullptr || member->state == OwnerState::kSilent ||
+         (suspected != suspects_.end() && context_.now < suspected->second.until);
+}
+
+void Fleet::hear_backlog(Incarnation owner, Duration backlog) {
+  if (find(owner) != nullptr) {
+    backlogs_.hear(owner, backlog, context_.now);
+  }
+}
+
+void Fleet::refresh_backlogs() {
+  for (const Incarnation owner : backlogs_.refresh(context_.now)) {
+    post(owner, protocol::Probe{.sender = context_.self});
+  }
+}
+
+void Fleet::post(Incarnation to, const protocol::PeerNote& note) {
+  if (const Member* member = find(to)) {
+    context_.transport.post({to, member->identity.address}, encode_marked(note, context_.format));
+  }
+}
+
+void Fleet::warm_links() {
+  const auto link = warmer_.next(live_owners_, context_.self, context_.now);
+  if (link && !is_doubtful(link->peer)) {
+    context_.transport.warm({link->peer, find(link->peer)->identity.address}, link->lane);
+  }
+}
+
+void Fleet::take_member(const Member& member) {
+  const Incarnation previous = std::exchange(latest_[member.identity.name], member.incarnation);
+  newest_ = std::max(newest_, member.incarnation);
+  const bool was_member = members_.erase(previous) > 0;
+  suspects_.erase(previous);
+  if (member.state != OwnerState::kRemoved) {
+    members_[member.incarnation] = member;
+  }
+  if (was_member && !members_.contains(previous)) {
+    context_.shared_index.show_fences(++fences_);
+  }
+}
+
+void Fleet::list_live_owners() {
+  live_owners_.clear();
+  std::set<std::string_view> machines;
+  for (const auto& [incarnation, member] : members_) {
+    if (member.state != OwnerState::kLive) {
+      continue;
+    }
+    live_owners_.push_back(incarnation);
+    machines.insert(member.identity.machine);
+  }
+  live_machines_ = machines.size();
+  oversized_zone_ = protocol::oversized_zone(members_ | std::views::values);
+}
+
+void Fleet::follow_masters() {
+  if (const auto& masters = links_.allegiance().masters(); masters != masters_) {
+    masters_ = masters;
+    context_.host.set_masters(masters_);
+  }
+}
+
+void Fleet::check_own_place() {
+  const Incarnation latest = latest_[context_.identity.name];
+  const Member* member = find(latest);
+  const bool is_this_run = member != nullptr && member->identity.nonce == context_.identity.nonce;
+  if (context_.self != Incarnation{}) {
+    fenced_ = !is_this_run;
+    if (fenced_) {
+      context_.host.on_fenced();
+    } else if (member->identity.zone != context_.identity.zone && context_.format >= Format::k11) {
+      // It has registered before the upgrade was finished.
+      links_.send_to_root(protocol::Register{context_.identity, latest});
+    }
+  } else if (is_this_run) {
+    context_.self = latest;
+    context_.host.on_registered(latest, context_.settings);
+  } else {
+    // An heir is one even if its keeper has gone since.
+    const auto pool = has_inherited_ ? protocol::PoolId{context_.table.id()} : kept_pool();
+    links_.send_to_root(protocol::Register{context_.identity, latest, pool});
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "owner/core/context.h"
+#include "owner/core/masters/master_links.h"
+#include "owner/core/peers/backlogs.h"
+#include "owner/core/peers/link_warmer.h"
+#include "protocol/peer.h"
+#include "protocol/timing.h"
+#include "protocol/zones.h"
+
+namespace poolkv::owner {
+
+// This owner's place in the fleet, and what it knows of the other owners.
+class Fleet {
+ public:
+  Fleet(Context& context, MasterLinks& links);
+
+  void send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse);
+  // Asks for a heartbeat ahead of its time, since its answer names the owners that have joined.
+  void want_news() { wants_news_ = true; }
+  bool take_wants_news() { return std::exchange(wants_news_, false); }
+  // Registers this owner if it has not yet, and notices if it has been fenced.
+  void on_update(const protocol::FleetUpdate& update);
+
+  // Notices if the masters have moved, or have founded another fleet in place of this one.
+  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
+  // Whether anything else may be taken from the link.
+  bool heeds(LinkId link) const;
+
+  void leave() { leaving_ = true; }
+  bool is_leaving() const;
+  // It gives up its leases, and heeds no master any more, unless it is told to leave after all.
+  void resign();
+
+  void set_pool_kept(bool is_kept) { is_pool_kept_ = is_kept; }
+  // Zero unless a successor could reclaim it.
+  protocol::PoolId kept_pool() const;
+  // Whether it has yet to register with its predecessor's pool, which a successor could do as well.
+  bool is_heir_to_be() const {
+    return has_inherited_ && is_pool_kept_ && context_.self == Incarnation{};
+  }
+
+  // Null if it is fenced, or not known yet.
+  const protocol::Member* find(Incarnation owner) const;
+  bool is_fenced(Incarnation owner) const { return owner <= newest_ && find(owner) == nullptr; }
+  uint64_t fences() const { return fences_; }  // How many it has heard of.
+  // Whether this owner knows of every fence that holds in the key's shard.
+  bool knows_every_fence(const Digest& key) const;
+  bool is_live(Incarnation owner) const;
+  // Whether it is live or draining.
+  bool is_present(Incarnation owner) const;
+  // Whether each is known to be silent or fenced.
+  bool are_all_away(const protocol::Holders& holders) const;
+  size_t live_machines() const { return live_machines_; }
+  protocol::ZoneId oversized_zone() const { return oversized_zone_; }
+  // In order of incarnation.
+  std::span<const Incarnation> live_owners() const { return live_owners_; }
+  size_t size() const { return members_.size(); }
+
+  // An owner that has just failed to answer is tried last, well before the root calls it silent.
+  void suspect(Incarnation owner,
+               Duration span = protocol::kSilentAfter + 2 * protocol::kRenewalInterval);
+  void trust(Incarnation owner) { suspects_.erase(owner); }
+  bool is_suspected(Incarnation owner) const;
+  // From its first failure to answer until its latest, with no answer in between.
+  Duration known_silence(Incarnation owner) const;
+  // Whether it is suspected or slow, and so a last resort for new copies.
+  bool is_doubtful(Incarnation owner) const {
+    return is_suspected(owner) || backlogs_.is_slow(owner);
+  }
+
+  const Backlogs& backlogs() const { return backlogs_; }
+  void hear_backlog(Incarnation owner, Duration backlog);
+  void refresh_backlogs();
+
+  void post(Incarnation to, const protocol::PeerNote& note);
+  void warm_links();
+
+ private:
+  struct Suspicion {
+    Time first;
+    Time latest;
+    Time until;
+  };
+
+  void mark_table();
+  void take_member(const protocol::Member& member);
+  void list_live_owners();
+  void follow_masters();
+  void check_own_place();
+
+  Context& context_;
+  MasterLinks& links_;
+  LogIndex version_{};
+  Incarnation newest_{};
+  uint64_t fences_ = 0;
+  Time stamp_;
+  bool wants_news_ = false;
+  bool leaving_ = false;
+  bool fenced_ = false;
+  bool has_resigned_ = false;
+  bool is_pool_kept_ = false;
+  bool has_inherited_ = false;
+  std::vector<protocol::MasterInfo> masters_;
+
+  absl::btree_map<Incarnation, protocol::Member> members_;
+  absl::flat_hash_map<std::string, Incarnation> latest_;  // By name, removed ones too.
+  std::vector<Incarnation> live_owners_;
+  size_t live_machines_ = 0;
+  protocol::ZoneId oversized_zone_{};
+  absl::flat_hash_map<Incarnation, Suspicion> suspects_;
+  Backlogs backlogs_;
+  LinkWarmer warmer_;
+};
+
+}  // namespace poolkv::owner

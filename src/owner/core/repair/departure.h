@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+
+#include "owner/core/copies/copies.h"
+#include "owner/core/integrity/verifier.h"
+#include "owner/core/peers/fleet.h"
+
+namespace poolkv::owner {
+
+// When an owner that has been told to stop may go: only once, for each value that is saved here,
+// another holder on its current record has itself answered that it is still there, and has read its
+// copy. Neither the roster nor the record can say that, and silence never says that a value is not
+// wanted any more.
+//
+// An owner that answers forgets the answers that it has had. So in a chain of owners that count on
+// each other, each has asked later than the one before, and the chain cannot be a circle.
+class Departure {
+ public:
+  Departure(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
+      : context_(context), fleet_(fleet), copies_(copies), verifier_(verifier) {}
+
+  // Asks the masters to move this owner's values away.
+  void begin();
+  void ask_others();
+  void on_leaving(const protocol::Leaving& leaving);
+  void on_staying(const protocol::Staying& staying);
+
+  // `is_overdue` says that its time for moving values is over. Once this is true the owner must
+  // stop, and it lets no other count on it any more.
+  bool try_to_go(bool is_overdue);
+  // Whether nothing is saved here any more, or too few machines are left to take more of it.
+  bool is_drained() const;
+  // Whether any copy is saved here, or has been offered to a write that is undecided.
+  bool is_or_may_be_holder() const;
+  // How many values might end with it.
+  size_t last_copies() const;
+
+ private:
+  enum class Stage : uint8_t { kServing, kStopping, kGone };
+  enum class Word : uint8_t { kHoldsIt, kHasReadIt };
+
+  // Another holder of values that are saved here, and what it has answered.
+  struct Partner {
+    Time asked_at;
+    absl::flat_hash_map<WriteId, Word> values;
+    std::deque<WriteId> to_verify;
+    absl::flat_hash_set<WriteId> being_verified;
+    uint64_t withdrawals = 0;
+    bool is_named = false;  // By some copy, in this lap over the slots.
+  };
+  using Questions = std::map<Incarnation, std::vector<WriteId>>;
+
+  Questions next_questions();
+  void end_lap();
+  void ask(Incarnation partner, std::span<const WriteId> values);
+  void verify_more(Incarnation holder, Partner& partner);
+  void on_verified(Incarnation holder, WriteId value, bool is_good);
+  bool may_be_last(const Copy& copy) const;
+  bool can_count_on(Incarnation holder, WriteId value) const;
+
+  const Context& context_;
+  Fleet& fleet_;
+  Copies& copies_;
+  Verifier& verifier_;
+  Stage stage_ = Stage::kServing;
+  Time began_;
+  Time last_answered_;
+  std::map<Incarnation, Partner> partners_;
+  size_t next_slot_ = 0;
+};
+
+}  // namespace poolkv::owner
