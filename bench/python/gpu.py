@@ -19,8 +19,8 @@ import torch
 
 from harness import KIB, MIB, PATIENCE, Cluster
 from poolkv.integrations._cache import BlockCache, Deadline
-from poolkv.integrations._paged import Mover, Value
-from poolkv.integrations._paged.device import Device
+from poolkv.integrations.paged import Mover, Value
+from poolkv.integrations.paged.device import Device
 
 # As for Llama 3 with 8 billion parameters.
 PAGE_TOKENS = 16

@@ -27,7 +27,7 @@ def test_the_readme_runs_as_it_is_written(scratch, release, tag):
     assert re.search(r"Wrong answers +0, with every byte verified", output)
     (wheel,) = image.root.glob("venv/lib/*/site-packages/poolkv-*.dist-info/WHEEL")
     assert f"Tag: {tag}-manylinux" in wheel.read_text()
-    assert list(image.root.glob("venv/lib/*/site-packages/poolkv/integrations/vllm_connector/*.py"))
+    assert list(image.root.glob("venv/lib/*/site-packages/poolkv/integrations/vllm/connector/*.py"))
 
 
 def test_vllm_is_configured_everywhere_as_on_the_page_that_its_own_tests_read():

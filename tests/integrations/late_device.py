@@ -17,7 +17,7 @@ from types import SimpleNamespace
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from poolkv.integrations._paged.device import Device
+from poolkv.integrations.paged.device import Device
 
 aten = torch.ops.aten
 _KERNELS = (aten.index_put_.default, aten.index.Tensor_out)

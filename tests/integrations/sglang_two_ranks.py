@@ -8,7 +8,7 @@ from sglang.srt.managers.scheduler import Scheduler
 from test_sglang import Rank, in_sglang
 
 from engines import PATIENT, documented_config
-from poolkv.integrations import sglang_weights
+from poolkv.integrations.sglang import weights as sglang_weights
 
 
 def pages_backed_up(rank, is_first):

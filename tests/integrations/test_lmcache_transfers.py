@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from harness import PATIENCE, free_port, wait_until
-from poolkv.integrations.vllm_connector._lmcache_transfers import Transfers
+from poolkv.integrations.lmcache._transfers import Transfers
 
 GRPCS_GREETING = bytes.fromhex("000000040000000000")  # HTTP/2's empty SETTINGS.
 

@@ -14,7 +14,7 @@ from engines import PATIENT, frozen
 from harness import KIB, PATIENCE, read
 from late_device import LateDevice
 from poolkv.integrations._cache import BlockCache
-from poolkv.integrations._paged import Mover, Value, lane, mover, staged
+from poolkv.integrations.paged import Mover, Value, lane, mover, staged
 
 PAGES = 64
 LAYERS = 3

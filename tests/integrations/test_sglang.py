@@ -39,9 +39,9 @@ from transformers import LlamaConfig
 
 from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import PATIENCE, ROOT, running, wait_until
-from poolkv.integrations import sglang_weights
 from poolkv.integrations._digest import Weights
 from poolkv.integrations.sglang import PoolKVStorage
+from poolkv.integrations.sglang import weights as sglang_weights
 
 PAGE = 16
 LAYERS = 3

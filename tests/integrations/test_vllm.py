@@ -34,7 +34,7 @@ from vllm.v1.kv_offload.factory import OffloadingSpecFactory
 from engines import HASTY, PATIENT, documented_config, unanswered_loads
 from harness import KIB, wait_until
 from poolkv.integrations.vllm import PoolKVTier
-from poolkv.integrations.vllm_weights import register, watcher
+from poolkv.integrations.vllm.weights import register, watcher
 from vllm_worker import Executor
 
 CHUNK_BYTES = 256 * KIB

@@ -12,7 +12,7 @@ import torch
 from test_vllm_connector import CHUNK, TOKENS, model, start  # noqa: F401
 from vllm.distributed.eplb import eplb_state, rebalance_execute
 
-from poolkv.integrations.vllm_weights import experts, watcher
+from poolkv.integrations.vllm.weights import experts, watcher
 
 # ruff: noqa: F811
 

@@ -12,7 +12,7 @@ from test_vllm_updates import ALL
 
 from harness import PATIENCE
 from poolkv.integrations._digest import Weights
-from poolkv.integrations.vllm_weights.watcher import watcher_of
+from poolkv.integrations.vllm.weights.watcher import watcher_of
 from random_model import prompt
 
 # ruff: noqa: F811

@@ -19,11 +19,11 @@ from vllm.v1.request import RequestStatus
 from engines import HASTY, PATIENT, documented_config, frozen
 from late_device import LateDevice
 from poolkv.integrations._cache import BlockCache
-from poolkv.integrations._paged import Mover
-from poolkv.integrations.vllm_connector import _worker
-from poolkv.integrations.vllm_connector._refusals import check_config
-from poolkv.integrations.vllm_weights.facts import worker_facts
-from poolkv.integrations.vllm_weights.watcher import Watcher
+from poolkv.integrations.paged import Mover
+from poolkv.integrations.vllm.connector import _worker
+from poolkv.integrations.vllm.connector._refusals import check_config
+from poolkv.integrations.vllm.weights.facts import worker_facts
+from poolkv.integrations.vllm.weights.watcher import Watcher
 from random_model import prompt, write_model
 from vllm_engine import FULL, SPEC, Engine, windowed
 from vllm_worker import Worker

@@ -12,7 +12,7 @@ from vllm import ModelRegistry
 from vllm.config import KVEventsConfig
 
 from engines import PATIENT
-from poolkv.integrations.vllm_weights import facts
+from poolkv.integrations.vllm.weights import facts
 
 # ruff: noqa: F811
 

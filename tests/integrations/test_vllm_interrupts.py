@@ -8,7 +8,7 @@ from test_vllm_connector import CHUNK, TOKENS, failing_loads, held_up, model, st
 from vllm.v1.request import RequestStatus
 
 from known_bugs import known_bug, promise
-from poolkv.integrations.vllm_connector._worker import wait_for_transfers
+from poolkv.integrations.vllm.connector._worker import wait_for_transfers
 
 # ruff: noqa: F811
 

@@ -23,8 +23,8 @@ from vllm.v1.worker.worker_base import WorkerWrapperBase
 
 from engines import PATIENT, documented_json
 from poolkv.integrations._cache import BlockCache
-from poolkv.integrations.vllm_connector import _shards
-from poolkv.integrations.vllm_connector._refusals import check_config
+from poolkv.integrations.vllm.connector import _shards
+from poolkv.integrations.vllm.connector._refusals import check_config
 from random_model import prompt, write_model
 from vllm_engine import FULL, GUESSES, LATENT, PAGE_TOKENS, SPEC, local, recurrent, windowed
 

@@ -7,7 +7,7 @@ from test_vllm_connector import CHUNK, TOKENS, held_up, model, start  # noqa: F4
 from vllm.v1.engine.core import EngineCoreProc
 
 from known_bugs import known_bug, promise
-from poolkv.integrations.vllm_connector import _worker
+from poolkv.integrations.vllm.connector import _worker
 from random_model import prompt
 
 # ruff: noqa: F811

@@ -8,7 +8,7 @@ from test_vllm_updates import ALL, adapter, updated
 from vllm.v1.request import RequestStatus
 from vllm_neighbor import beside_neighbor, lost, prefilled_by_other_weights
 
-from poolkv.integrations.vllm_weights import watcher
+from poolkv.integrations.vllm.weights import watcher
 from random_model import prompt, write_adapter
 
 # ruff: noqa: F811
@@ -21,7 +21,7 @@ def at_the_worst_times(monkeypatch):
     """Lookups are back for a request's first step, and a check comes only when it must."""
     monkeypatch.setattr(watcher, "_MIN_AUDIT_SECONDS", float("inf"))
     monkeypatch.setattr(watcher, "_SAVING_AUDIT_SHARE", 1e-9, raising=False)
-    found = "poolkv.integrations.vllm_connector._scheduler._Progress.found"
+    found = "poolkv.integrations.vllm.connector._scheduler._Progress.found"
     monkeypatch.setattr(found, lambda progress: progress.lookup and progress.lookup.result())
 
 
@@ -224,7 +224,7 @@ def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(sta
 
 def test_no_block_is_saved_before_its_step_has_ended(start):
     engine = start(0, overlap_steps=True)
-    with mock.patch("poolkv.integrations.vllm_connector._worker.WorkerSide.start_saves") as saves:
+    with mock.patch("poolkv.integrations.vllm.connector._worker.WorkerSide.start_saves") as saves:
         engine.add(TOKENS[:90])
         engine.step()
         assert engine.cached_tokens

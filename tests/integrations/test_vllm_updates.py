@@ -9,7 +9,7 @@ from vllm.lora.request import LoRARequest
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.core.sched.interface import PauseState
 
-from poolkv.integrations.vllm_weights import watcher
+from poolkv.integrations.vllm.weights import watcher
 from random_model import prompt, write_adapter, write_model
 
 # ruff: noqa: F811

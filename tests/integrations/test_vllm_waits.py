@@ -23,8 +23,8 @@ from engines import HASTY, PATIENT, frozen
 from harness import wait_until
 from poolkv.integrations import _cache
 from poolkv.integrations._cache import BlockCache, Deadline
-from poolkv.integrations.vllm_connector import _lookups
-from poolkv.integrations.vllm_connector._metrics import Recorder
+from poolkv.integrations.vllm.connector import _lookups
+from poolkv.integrations.vllm.connector._metrics import Recorder
 from random_model import prompt
 from vllm_engine import FULL, recurrent, windowed
 

@@ -38,7 +38,7 @@ from vllm.v1.structured_output import StructuredOutputManager
 from vllm_rank import PAGE_TOKENS, Rank, Work
 
 from harness import PATIENCE, wait_until
-from poolkv.integrations.vllm_weights.watcher import Watcher
+from poolkv.integrations.vllm.weights.watcher import Watcher
 from random_model import VOCABULARY
 from vllm_worker import Executor, number_in
 

@@ -61,7 +61,7 @@ def reset_during_a_load(model: str, transfer: str) -> None:
         assert not engine.llm_engine.step(), "it has loaded nothing"
     (worker,) = engine.collective_rpc(lambda each: each)
     clock = mock.Mock(wraps=time, sleep=lambda _: worker.finish_load())
-    with mock.patch("poolkv.integrations.vllm_connector._lmcache_transfers.time", clock):
+    with mock.patch("poolkv.integrations.lmcache._transfers.time", clock):
         assert engine.reset_prefix_cache(reset_running_requests=True)
     assert not worker.holds_a_load(), "its pages were given back while it could still write to them"
     while not (replies := engine.llm_engine.step()):

@@ -22,7 +22,7 @@ from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 from vllm.v1.worker.utils import allocate_kv_cache
 
-from poolkv.integrations.vllm_connector import _connector
+from poolkv.integrations.vllm.connector import _connector
 
 PAGE_TOKENS = 16
 

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import torch
 
-from poolkv.integrations.vllm_weights.facts import note_choices
+from poolkv.integrations.vllm.weights.facts import note_choices
 
 
 def number_in(folder, name) -> int:

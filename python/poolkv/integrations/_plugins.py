@@ -10,13 +10,13 @@ from poolkv.integrations._versions import has_known_version
 
 def plug_into_vllm() -> None:
     if has_known_version("vllm"):
-        from poolkv.integrations.vllm_weights import register
+        from poolkv.integrations.vllm.weights import register
 
         register()
 
 
 def plug_into_sglang() -> None:
     if has_known_version("sglang"):
-        from poolkv.integrations.sglang_weights import register
+        from poolkv.integrations.sglang.weights import register
 
         register()

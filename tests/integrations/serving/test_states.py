@@ -13,7 +13,7 @@ from vllm.v1.outputs import ModelRunnerOutput
 from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
 
-from poolkv.integrations.vllm_weights.planned import PlannedPages
+from poolkv.integrations.vllm.weights.planned import PlannedPages
 from random_model import prompt, write_model
 
 PAGES, PAGE_TOKENS, HASH_TOKENS = 100, 16, 4

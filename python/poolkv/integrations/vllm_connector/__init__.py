@@ -1,13 +1,5 @@
-"""A V1 connector that moves blocks between the pool and vLLM's paged KV cache.
+"""The `kv_connector_module_path` of the connector for vLLM."""
 
-See docs/using/vllm.md.
-"""
-
-from poolkv.integrations._versions import require_known_version
-
-require_known_version("vllm")
-# ruff: noqa: E402
-
-from poolkv.integrations.vllm_connector._connector import PoolKVConnector
+from poolkv.integrations.vllm.connector._connector import PoolKVConnector
 
 __all__ = ["PoolKVConnector"]

@@ -1,0 +1,93 @@
+"""Keeps a transfer's pages from vLLM for as long as LMCache's server may still copy them.
+
+LMCache gives up all transfers once its server misses a heartbeat. But a server that has only
+stalled goes on with them later: it would store another request's pages, or write over them.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+from weakref import WeakSet
+
+import zmq
+from zmq.utils.monitor import recv_monitor_message
+
+from poolkv.integrations.vllm.connector._refusals import require
+
+_POLL_SECONDS = 0.005
+_CONNECT_FAILED = zmq.EVENT_CLOSED
+
+
+class Transfers:
+    """Of one worker. A connection of its own tells a server that has ended from a stalled one.
+
+    A server has ended once no new connection can be made. That one was dropped proves nothing: a
+    proxy drops idle ones, and ZeroMQ any whose peer is slow to greet it, or speaks gRPC.
+    """
+
+    def __init__(self, adapter: Any) -> None:
+        url = adapter._server_url
+        require(not url.startswith("grpc"), "give LMCache's server a tcp:// or ipc:// address")
+        self._adapter = adapter
+        self._socket = zmq.Context.instance().socket(zmq.DEALER)
+        self._news = self._socket.get_monitor_socket(zmq.EVENT_CONNECTED | _CONNECT_FAILED)
+        self._socket.connect(url)
+        self._is_server_gone = False
+        self._orphans: WeakSet[Any] = WeakSet()  # Sent to a server that has ended since.
+
+    def note_orphans(self) -> None:
+        """Also before a transfer begins, so that it is not taken for one of an earlier server."""
+        was_gone = self._is_server_gone
+        while self._news.poll(0):
+            event = recv_monitor_message(self._news)["event"]
+            self._is_server_gone = event == _CONNECT_FAILED
+            was_gone |= self._is_server_gone
+        if was_gone:
+            self._orphans.update(self._futures())
+
+    @contextmanager
+    def hidden_while_under_way(self) -> Iterator[None]:
+        """From the adapter, which then cannot give them up."""
+        self.note_orphans()
+        adapter = self._adapter
+        stores, loads = adapter.store_futures, adapter.retrieve_futures
+        storing = [name for name, future in stores.items() if self._is_under_way(future)]
+        loading = [name for name, (future, _) in loads.items() if self._is_under_way(future)]
+        hidden = [
+            (table, {name: table.pop(name) for name in names if name in table})
+            for table, names in (
+                (stores, storing),
+                (adapter.store_events, storing),
+                (loads, loading),
+                (adapter.retrieve_events, loading),
+            )
+        ]
+        try:
+            yield
+        finally:
+            for table, entries in hidden:
+                table.update(entries)
+
+    def wait(self) -> bool:
+        """False if the server may still copy some pages."""
+        deadline = time.monotonic() + self._adapter._mq_timeout
+        while any(map(self._is_under_way, self._futures())):
+            if time.monotonic() >= deadline:
+                return False
+            time.sleep(_POLL_SECONDS)
+            self.note_orphans()
+        return True
+
+    def close(self) -> None:
+        self._news.close(linger=0)
+        self._socket.close(linger=0)
+
+    def _futures(self) -> list[Any]:
+        loads = [future for future, _ in self._adapter.retrieve_futures.values()]
+        return [*self._adapter.store_futures.values(), *loads]
+
+    def _is_under_way(self, future: Any) -> bool:
+        return future not in self._orphans and not future.query()

@@ -1,0 +1,5 @@
+"""A V1 connector that moves blocks between the pool and vLLM's paged KV cache."""
+
+from poolkv.integrations._versions import require_known_version
+
+require_known_version("vllm")

@@ -1,0 +1,147 @@
+"""Chooses what to save of the requests that run."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from poolkv.integrations.vllm.connector._chunks import Chunking
+from poolkv.integrations.vllm.connector._foreign import ForeignPages
+from poolkv.integrations.vllm.connector._lookups import Found
+from poolkv.integrations.vllm.connector._messages import Value
+from poolkv.integrations.vllm.connector._rules import Everything
+from poolkv.integrations.vllm.connector._saves import Saves
+from poolkv.integrations.vllm.connector._snapshots import Snapshots
+from poolkv.integrations.vllm.weights.watcher import Watcher
+
+
+@dataclass
+class _Saving:
+    request: Any
+    prefix: bytes  # Of its keys.
+    in_pool: Found
+    next_chunk: int
+    awaited: list[bytes] | None  # The names of its values, if its answer is to wait for them.
+
+
+class SavePlanner:
+    def __init__(
+        self,
+        watcher: Watcher,
+        chunking: Chunking,
+        saves: Saves,
+        foreign: ForeignPages,
+        is_forbidden: Callable[[], bool],
+    ) -> None:
+        self._tables = watcher.scheduler.kv_cache_manager
+        self._chunking = chunking
+        self._saves = saves
+        self._foreign = foreign
+        self._is_forbidden = is_forbidden
+        # A draft of several modules writes its last few tokens again.
+        self._unsettled_tokens = max(0, watcher.config.num_prefill_lookahead_tokens - 1)
+        self._snapshots = Snapshots(watcher, self._save_snapshots)
+        self._requests: dict[str, _Saving] = {}
+
+    def begin(self, request: Any, prefix: bytes, in_pool: Found, is_awaited: bool) -> None:
+        saving = _Saving(request, prefix, in_pool, in_pool.saved, [] if is_awaited else None)
+        self._requests[request.request_id] = saving
+
+    def awaited_by(self, request_id: str) -> list[bytes] | None:
+        saving = self._requests.get(request_id)
+        return saving.awaited if saving else None
+
+    def is_being_saved(self, name: bytes) -> bool:
+        """By any request."""
+        return self._saves.has(name) or self._snapshots.has(name)
+
+    def has_begun(self, request_id: str) -> bool:
+        return request_id in self._requests
+
+    def stop(self, request_id: str) -> None:
+        self._requests.pop(request_id, None)
+
+    def needs_a_step(self) -> bool:
+        return not self._snapshots.is_empty()
+
+    def on_step(self, step: Any) -> None:
+        for request_id, tokens in step.num_scheduled_tokens.items():
+            if saving := self._saving(request_id):
+                self._save_chunks(saving, saving.request.num_computed_tokens + tokens)
+        for request_id, offers in step.kv_connector_block_state.boundary_state_offloads.items():
+            if saving := self._saving(request_id):
+                for group, page_id, tokens in offers:
+                    self._consider(saving, group, page_id, tokens)
+
+    def on_finished(self, request: Any) -> None:
+        """vLLM caches a state from within the reply as it frees the pages, and tells nobody."""
+        if saving := self._saving(request.request_id):
+            for group in self._chunking.snapshots:
+                table = self._tables.get_blocks(request.request_id).blocks[group]
+                size = self._chunking.groups[group].page_tokens
+                for index in range(request.num_prompt_tokens // size, len(table)):
+                    if not (page := table[index]).is_null:
+                        self._consider(saving, group, page.block_id, (index + 1) * size)
+
+    def _saving(self, request_id: str) -> _Saving | None:
+        """Of a request whose pages may be saved now."""
+        saving = self._requests.get(request_id)
+        if saving is None or self._is_forbidden() or self._foreign.are_used_by(saving.request):
+            return None
+        return saving
+
+    def _name_to_save(self, saving: _Saving, chunk: int, group: int) -> bytes:
+        name = self._chunking.name(saving.prefix, self._chunking.hash(saving.request, chunk), group)
+        if saving.awaited is not None:
+            saving.awaited.append(name)
+        return name
+
+    def _room(self, saving: _Saving) -> float:
+        """In pages. A request that waits for its saves may as well keep its own until then."""
+        return self._saves.room() if saving.awaited is None else math.inf
+
+    def _save_chunks(self, saving: _Saving, computed_tokens: int) -> None:
+        """Those that will be whole after this step, in the groups that keep tokens."""
+        request, chunking = saving.request, self._chunking
+        whole = (computed_tokens - self._unsettled_tokens) // chunking.tokens
+        # Speculated tokens have no hashes.
+        chunks = range(saving.next_chunk, min(whole, chunking.hashed_chunks(request)))
+        if not chunks:
+            return
+        tables = self._tables.get_blocks(request.request_id).blocks
+        room = self._room(saving)
+        values: list[Value] = []
+        held: list[Any] = []
+        for chunk in chunks:
+            if len(held) >= room:
+                break  # A later step goes on from here.
+            saving.next_chunk = chunk + 1
+            for index, group in enumerate(chunking.groups):
+                is_in_pool = group.rule == Everything() and chunk < saving.in_pool.shared
+                if is_in_pool or index in chunking.snapshots:
+                    continue
+                name = self._name_to_save(saving, chunk, index)
+                pages = [tables[index][each] for each in chunking.page_indices(index, chunk)]
+                if pages and not self._saves.has(name) and not any(page.is_null for page in pages):
+                    values.append(Value(name, index, [page.block_id for page in pages]))
+                    held += pages
+        if values:
+            self._saves.add(values, held)
+
+    def _consider(self, saving: _Saving, group: int, page_id: int, tokens: int) -> None:
+        chunks, rest = divmod(tokens, self._chunking.tokens)
+        is_in_pool = chunks in (saving.in_pool.hit, saving.in_pool.saved)
+        if rest or is_in_pool or self._room(saving) <= 0:
+            return
+        if chunks <= self._chunking.hashed_chunks(saving.request):
+            name = self._name_to_save(saving, chunks - 1, group)
+            self._snapshots.consider(saving.request, tokens, name, group, page_id)
+
+    def _save_snapshots(self, found: list[tuple[Value, Any]]) -> None:
+        """They were named up to a step ago, and their pages may have changed hands since."""
+        if found and not self._is_forbidden():
+            for value, page in found:
+                if not (self._foreign.include(page) or self._saves.has(value.name)):
+                    self._saves.add([value], [page])

@@ -1,0 +1,220 @@
+"""What decides a block's bytes, beyond the weights and the request, which vLLM hashes."""
+
+from __future__ import annotations
+
+import dataclasses
+import os
+import platform
+import re
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+import vllm
+import vllm.envs
+
+from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._files import digest_files
+from poolkv.integrations._rotation import refuse_rotation_by_batch
+from poolkv.integrations.vllm.weights.hashes import keeps_hashes_to_itself
+
+# These propose tokens without a model, and so keep no attention state of their own.
+STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
+
+# A key covers every field of these configurations but for those listed, so that a field which a
+# later vLLM adds costs hits until it is listed, and never gives a wrong block.
+_CONFIGS = (
+    "model_config",
+    "cache_config",
+    "attention_config",
+    "mamba_config",
+    "kernel_config",
+    "lora_config",
+    "additional_config",
+)
+_NOT_IN_KEYS = frozenset(
+    {
+        # Where the model came from.
+        "hf_config_path",
+        "model",
+        "model_weights",
+        "revision",
+        "tokenizer",
+        "tokenizer_revision",
+        # How requests come in and tokens go out.
+        "allowed_local_media_path",
+        "allowed_media_domains",
+        "generation_config",
+        "hf_token",
+        "max_logprobs",
+        "override_generation_config",
+        "renderer_num_workers",
+        "seed",
+        "served_model_name",
+        # Only the sampler reads these, after the last layer.
+        "logprobs_mode",
+        "return_sampling_mask",
+        "use_fp64_gumbel",
+        # How many tokens a draft guesses, and which of them are kept.
+        "draft_sample_method",
+        "num_speculative_tokens",
+        "num_speculative_tokens_per_batch_size",
+        "prefill_skip_draft_verification",
+        "rejection_sample_method",
+        # A draft's links to other configurations, which have addresses and paths.
+        "draft_load_config",
+        "draft_parallel_config",
+        "target_model_config",
+        "target_parallel_config",
+        # The size itself is in the key.
+        "user_specified_block_size",
+        # Already applied to hf_config, and possibly a function.
+        "hf_overrides",
+        # Set only where a worker shares the scheduler's process. They decide no block's bytes.
+        "cache_hit_alignment_tokens",
+        "hash_block_size",
+        # How much memory there is, and where.
+        "gpu_memory_utilization",
+        "kv_cache_max_concurrency",
+        "kv_cache_memory_bytes",
+        "kv_cache_size_tokens",
+        "max_cpu_loras",
+        "max_loras",
+        "mm_ipc_gpu_memory_gb",
+        "mm_processor_cache_gb",
+        "mm_shm_cache_buffer_name",
+        "num_cpu_blocks",
+        "num_gpu_blocks",
+        "num_gpu_blocks_override",
+    }
+)
+# Others may compute otherwise with another --max-model-len, as Llama 4 does. Of these models' code
+# only LongRoPE reads it, and keeps its choice where `note_choices` sees it.
+BLIND_TO_LENGTH = (
+    "GptOssForCausalLM",
+    "LlamaForCausalLM",
+    "MistralForCausalLM",
+    "MixtralForCausalLM",
+    "Qwen2ForCausalLM",
+    "Qwen3ForCausalLM",
+    "Qwen3MoeForCausalLM",
+)
+# Where a model came from, as transformers notes it in each part of its configuration.
+_HUB_SOURCE = ("_commit_hash", "_name_or_path")
+# A key also covers each variable by which vLLM says that it may compute otherwise. But its list has
+# some that differ from host to host, and only say where things are, or how long to wait.
+# Others are credentials, or belong to its logs and its API.
+_VARIABLES_NOT_IN_KEYS = re.compile(
+    r"_(DIR|HOME|HOST|HOSTNAME|IPS?|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
+    r"|^VLLM_(BUILD|DP|EC|NIXL|P2P|PROCESS_NAME|RAY)_|MOONCAKE_|_NIC_|_OMP_THREADS_|^RAY_"
+    r"|_(API|ACCESS)_KEY|_SECRET|_PASSWORD"
+    r"|^VLLM_(CONFIGURE_LOGGING|DISABLE_LOG_LOGO|IMAGE_TAG|LOG_\w+|USAGE_SOURCE)$"
+    r"|^VLLM_(ALLOW_RUNTIME_LORA_UPDATING|ENABLE_COHERE_API|ENABLE_RESPONSES_API_STORE)$"
+    r"|^VLLM_MAX_(COMPLETION_PROMPTS|N_SEQUENCES|STOP_STRINGS|STOP_TOKEN_IDS)$"
+)
+
+
+def server_facts(config: Any) -> dict[str, object]:
+    facts: dict[str, Any] = {name: plain(getattr(config, name)) for name in _CONFIGS}
+    if config.model_config.architecture in BLIND_TO_LENGTH:
+        del facts["model_config"]["max_model_len"]
+    if not config.model_config.multimodal_config:
+        # The model's code is among the files, and a tokenizer's only makes the tokens.
+        del facts["model_config"]["trust_remote_code"]
+    if "PYTHONHASHSEED" in os.environ and not keeps_hashes_to_itself(config):
+        facts["PYTHONHASHSEED"] = fingerprint(os.environ["PYTHONHASHSEED"])
+    facts["vllm"] = vllm.__version__
+    facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
+    facts["files"] = _file_facts(config)
+    if config.model_config.multimodal_config:
+        facts["images"] = plain(config.model_config.hf_image_processor_config)
+        facts["preprocessors"] = [transformers.__version__, vllm.envs.VLLM_VIDEO_LOADER_BACKEND]
+    if (speculation := config.speculative_config) and speculation.method not in STATELESS_DRAFTS:
+        facts["draft"] = plain(speculation)
+        facts["lookahead"] = config.num_prefill_lookahead_tokens
+    return facts
+
+
+def _file_facts(config: Any) -> list[str]:
+    model = config.model_config
+    return [
+        digest_files(source, model.revision, model.trust_remote_code, model.code_revision)
+        for source in (model.model, model.hf_config_path)
+        if source
+    ]
+
+
+def page_facts(kv_cache_config: Any) -> object:
+    """What lies where in each layer's pages, which their sizes do not tell."""
+    return [_in_short(specs_of(group)) for group in kv_cache_config.kv_cache_groups]
+
+
+def _in_short(by_layer: dict[str, Any]) -> object:
+    """For the log, since most layers are alike."""
+    kinds = {fingerprint(each): each for each in map(plain, by_layer.values())}
+    return {"kinds": [*kinds.values()], "layers": fingerprint(plain(by_layer))}
+
+
+def specs_of(group: Any) -> dict[str, Any]:
+    """By layer. vLLM 0.32 has one spec for a group, unless its layers differ."""
+    holder = getattr(group, "kv_cache_spec", group)
+    by_layer = getattr(holder, "kv_cache_specs", {})
+    return {name: by_layer.get(name, holder) for name in group.layer_names}
+
+
+def note_choices(worker: Any) -> None:
+    """Before the model runs, when a layer also notes whether this host had it compiled already."""
+    choices = [
+        {name: each for name, each in vars(layer).items() if type(each) is bool}
+        for layer in worker.get_model().modules()
+    ]
+    worker.poolkv_choices = fingerprint(choices)
+
+
+def worker_facts(worker: Any) -> object:
+    """In each worker, once: what its layers chose as they were built, and where they run."""
+    config = worker.vllm_config
+    longest = config.model_config.max_model_len
+    refuse_rotation_by_batch(worker.get_model(), longest, "--max-model-len")
+    backends = {
+        name: layer.get_attn_backend().get_name()
+        for name, layer in config.compilation_config.static_forward_context.items()
+        if hasattr(layer, "get_attn_backend")
+    }
+    variables = {
+        name: os.environ[name]
+        for name in vllm.envs.compile_factors().keys() & os.environ.keys()
+        if not _VARIABLES_NOT_IN_KEYS.search(name)
+    }
+    return {
+        "backends": _in_short(backends),
+        "choices": worker.poolkv_choices,
+        "variables": variables,
+        "device": device_facts(worker.device),
+    }
+
+
+def device_facts(device: torch.device) -> object:
+    """Kernels arrange the inside of a page as suits the hardware."""
+    if device.type != "cpu":
+        return torch.get_device_module(device).get_device_name(device)
+    words = set(Path("/proc/cpuinfo").read_text().split())
+    matrix_units = sorted(word for word in words if word.startswith(("amx", "i8mm", "bf16")))
+    return [platform.machine(), torch.backends.cpu.get_cpu_capability(), matrix_units]
+
+
+def plain(value: Any) -> object:
+    """A form for JSON that is the same in every process."""
+    if hasattr(value, "to_dict"):
+        value = value.to_dict()
+    elif dataclasses.is_dataclass(value) and not isinstance(value, type):
+        names = {field.name for field in dataclasses.fields(value)} - _NOT_IN_KEYS
+        value = {name: getattr(value, name, None) for name in names}
+    if isinstance(value, dict):
+        return {str(name): plain(each) for name, each in value.items() if name not in _HUB_SOURCE}
+    if isinstance(value, list | tuple):
+        return [plain(each) for each in value]
+    if isinstance(value, set | frozenset):
+        return sorted(map(repr, value))
+    return repr(value)
