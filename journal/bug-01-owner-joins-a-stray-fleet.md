@@ -16,7 +16,7 @@ it, and tells its next run which fleet that is. This replaces the guess that a m
 link has been reset. An owner that had no link during the reset is no longer left behind, and the fault tests no longer
 restart it.
 
-**Tests.** `tests/cluster/owners/test_choosing_a_fleet.py`, and `allegiance_test.cc`.
+**Tests.** `tests/cluster/owners/test_choosing_a_fleet.py`, and `fleet_selector_test.cc`.
 
 **Cost.** An owner cannot start while half of its configured addresses are down or out of date, even if the fleet works.
 Its log and the guide say to correct `masters`. The wire version is 8 and the disk format 6.

@@ -11,7 +11,7 @@ last one's copies were still missing. That owner then left at its own timeout wi
 
 - Each `Renewed` says whether the shard has all its copies, and an owner is ready only once every shard has said
   so. It is remembered for the life of the process. A new fleet has no values, and so is ready at once.
-- An owner outstays its timeout while it has a value's last live copy (`owner/core/repair/departure`). With R = 1 this is the
+- An owner outstays its timeout while it has a value's last live copy (`owner/core/repair/graceful_stop`). With R = 1 this is the
   only protection.
 - The systemd unit allows a day for that, and the pod a year. Both stalls are logged with their remedies, and a second signal is the way on.
 - The DaemonSet's controller deletes every old pod that is unready at once, whatever `maxUnavailable` says. An outage of the masters

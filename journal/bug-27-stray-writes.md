@@ -11,7 +11,7 @@ and `restore_into` passed the changed bytes on.
 **Fix.**
 
 - The pool is mapped read-only. Each open slot gets a mapping of its own, between unused pages, which ends before the
-  checksum is taken or the abort is sent (`client/attach/lone_mapping`). Its addresses then rest for 64 GiB of further slots.
+  checksum is taken or the abort is sent (`client/attach/guarded_mapping`). Its addresses then rest for 64 GiB of further slots.
   [Since then](#a-late-dma), only the client's own copy uses such a mapping.
 - Footprints are whole pages, so that such a mapping holds no neighbour.
 - The index and the owner's replies carry the checksum. The calls that copy out compare it, and report a bad copy to the

@@ -33,7 +33,7 @@ So did one that asked with the flags by which the binding knew its own calls.
 
 **Cause.** Such a consumer looks just like a hash or a file's `write`, which were trusted, so that they would not keep a released view's lease.
 
-**Fix.** They get a second mapping of the bytes, which faults from the end of the lease on (`python/binding/window`). Its addresses go to nothing else while the view
+**Fix.** They get a second mapping of the bytes, which faults from the end of the lease on (`python/binding/guarded_view`). Its addresses go to nothing else while the view
 exists, which answers the objection above. Beyond 1,024 such mappings, and for a slot, the object keeps its share instead. The binding now knows its own calls by the address of their `Py_buffer`.
 
 **Test.** `test_an_extension_that_keeps_only_the_view_sees_no_recycled_bytes`, which fails at d6e4290.

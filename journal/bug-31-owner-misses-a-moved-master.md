@@ -12,7 +12,7 @@ It also keeps dialling its configured addresses. A link to an address that the r
 that is known by two addresses is not counted twice. The fault tests used to rewrite every daemon's `--masters` at each move. They
 now correct only an owner's, and only when half of its addresses are wrong, as [bug 1](bug-01-owner-joins-a-stray-fleet.md) demands.
 
-**Tests.** `tests/cluster/owners/test_finding_masters.py`, and `allegiance_test.cc`.
+**Tests.** `tests/cluster/owners/test_finding_masters.py`, and `fleet_selector_test.cc`.
 
 **Cost.** One more link for each configured address that the root spells differently, and a few attempts a second at each
 that is dead. While every address in the root is wrong, the owners still do not serve.

@@ -10,7 +10,7 @@ A new leader waits a little over a second before it settles a fence, so none of 
 
 **Fix.** Each replica now knows whether it could be elected, and could commit. Twice a second it already told its history to every master. Those that have reached their floor, accept that history
 and have a working disk now reply that they *back* it. A promise says whether a quorum has done so in the last three rounds, and no leader hands a group to a voter without one, for any reason.
-See `consensus/election/backers.h`. The wait for a fence is as it was.
+See `consensus/election/reachable_voters.h`. The wait for a fence is as it was.
 
 **Also weighed.** The list of a master's links says nothing of a peer whose disk is full, or that has yet to rejoin. To hold an heir down after a failed handover would still depose a sound leader
 each time that ran out, and a borrower is chosen even while it is held down. It proved to be needed as well: see [bug 88](bug-88-failed-handover-repeated.md).

@@ -29,7 +29,7 @@ owner's code for links, leases, quorum reads and writes, leave out the bytes, an
 
 A request has an engine's three rounds: a match, a restore, and its puts. Nine restores in ten go by the match's hints and ask nothing (`--through-pool`). A save that comes over a second after its miss may add a fourth, which is left out. Chains have 24 or 155 keys on average, of which the last
 fifth is missing, and a host asks for 2,500 keys a second. After a failover, owners [compare their copies](../docs/internals/protocol.md#after-a-new-epoch) with the new leaders.
-[A test](../tests/e2e/test_control_load.py) holds these counts to those of real owners. A round is timed from when it was due until its last answer, and
+[A test](../tests/cluster/benchmarks/test_control_load.py) holds these counts to those of real owners. A round is timed from when it was due until its last answer, and
 the bare round trip is a UDP echo during the same run.
 
 ```sh
@@ -49,7 +49,7 @@ bench/control_apart.py summary *.json
 ## Masters that come and go
 
 `poolkv add-master` and `remove-master` work while the fleet serves, and replicas even
-out to within one by themselves, as do [a large fleet's leaders](../docs/operating/sizing.md#how-many-masters). `tests/e2e/test_masters.py` goes from three masters to six, replaces
+out to within one by themselves, as do [a large fleet's leaders](../docs/operating/sizing.md#how-many-masters). `tests/cluster/masters/test_masters.py` goes from three masters to six, replaces
 a dead one and goes back to three, under overwrites that are each read back through another owner.
 The simulator replaces masters in the middle of its other faults.
 

@@ -1,6 +1,6 @@
 /* A fork. A group of three commits one proposal after its backups were taken, falls idle, and loses
  * power. The backups may then have passed a roll call, for want of witnesses, and run by themselves:
- * in later terms, with a proposal of their own, and for longer than a chronicle lasts. Now each master
+ * in later terms, with a proposal of their own, and for longer than a commit history lasts. Now each master
  * runs on its backup or on its right disk, and hears the owner that has seen the true proposal, one
  * that has seen the false, both or neither.
  *
@@ -9,7 +9,7 @@
  * proposal is elected, and all the others follow it.
  *
  *   BREAK=1  a log that lacks what an owner has seen does not lead
- *   BREAK=2  a reign that a chronicle has forgotten counts as one that it lacks
+ *   BREAK=2  a term span that a commit history has forgotten counts as one that it lacks
  *   BREAK=3  a replica follows no leader that lacks what it has applied
  *   BREAK=4  not even if an owner has seen what it lacks itself
  *   BREAK=5  it writes down that an idle group's last proposal is committed
@@ -36,7 +36,7 @@
 
 byte log[3], applied[3], heard[3], ends[3];
 byte holders, false_end, false_log, learner;
-bool has_forgotten; /* the false history's chronicle has gone beyond the true proposal */
+bool has_forgotten; /* the false history's record of commits has gone beyond the true proposal */
 byte m;
 hidden byte i, floor, best_lacks_it, some_has_it;
 

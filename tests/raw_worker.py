@@ -19,10 +19,10 @@ class RawWorker:
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.socket.settimeout(PATIENCE)
         self.socket.connect(path)
-        greeting = self.socket.recv(32768)
-        if length := struct.unpack_from("<I", greeting, 4)[0]:
+        handshake = self.socket.recv(32768)
+        if length := struct.unpack_from("<I", handshake, 4)[0]:
             self.socket.close()
-            raise ConnectionRefusedError(greeting[8 : 8 + length].decode())
+            raise ConnectionRefusedError(handshake[8 : 8 + length].decode())
         self.files = socket.recv_fds(self.socket, 1, 128)[1]
         self.index, self.leases, self.mailboxes = self.files[:3]
 

@@ -111,7 +111,7 @@ class SyntheticOwner : private net::LinkEvents {
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
 
-  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
+  void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply);
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
   void on_answer(const Digest& digest, const protocol::Found* found);

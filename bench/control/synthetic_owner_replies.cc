@@ -7,10 +7,10 @@ namespace poolkv::bench::control {
 using protocol::WriteOutcome;
 using State = KeyLedger::State;
 
-void SyntheticOwner::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
-  masters_.on_affiliation(link, affiliation);
+void SyntheticOwner::on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply) {
+  masters_.on_check_in_reply(link, check_in_reply);
   std::vector<std::string> addresses;
-  for (const protocol::MasterInfo& master : masters_.allegiance().masters()) {
+  for (const protocol::MasterInfo& master : masters_.fleet_selector().masters()) {
     addresses.push_back(master.address);
   }
   if (!addresses.empty() && addresses != dialled_) {

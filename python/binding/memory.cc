@@ -76,20 +76,22 @@ ByteSpan Memory::bytes_for_a_stranger(int flags) {
     return bytes_;
   }
   const bool may_fault = asks_only_to_read(flags) && !writable_ && !kept_for_consumers_;
-  if (may_fault && (window_ || open_window())) {
-    return window_->bytes();
+  if (may_fault && (guarded_view_ || open_guarded_view())) {
+    return guarded_view_->bytes();
   }
   kept_for_consumers_ = lease();  // Also if this request fails, since they then ask for less.
   return bytes_;
 }
 
-bool Memory::open_window() {
+bool Memory::open_guarded_view() {
   void* const held = lease().get();
-  window_ = Window::open(bytes_);
-  if (window_) {
-    lease_ = {held, [inner = lease_, window = window_](void* /*held*/) { window->close(); }};
+  guarded_view_ = GuardedView::open(bytes_);
+  if (guarded_view_) {
+    lease_ = {held, [inner = lease_, guarded_view = guarded_view_](void* /*held*/) {
+                guarded_view->close();
+              }};
   }
-  return window_ != nullptr;
+  return guarded_view_ != nullptr;
 }
 
 void Memory::lend(Py_buffer* buffer, int flags) {
@@ -133,7 +135,7 @@ void bind_memory(nb::module_& module) {
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)
       .def("__bool__", [](const Memory&) { return true; })  // An empty value is still a hit.
-      .def("__bytes__", &Memory::to_bytes)                  // So that `bytes` needs no window.
+      .def("__bytes__", &Memory::to_bytes)  // So that `bytes` needs no guarded view.
       .def("__dlpack__", &Memory::to_dlpack)
       .def("__dlpack_device__",
            [](const Memory&) { return nb::make_tuple(nb::device::cpu::value, 0); });

@@ -3,7 +3,7 @@
 #include <nanobind/nanobind.h>
 #include <poolkv/lease.h>
 
-#include "binding/window.h"
+#include "binding/guarded_view.h"
 #include "client/fork_guard.h"
 
 namespace poolkv::python {
@@ -42,11 +42,11 @@ class Memory {
  private:
   nb::object share() const;
   ByteSpan bytes_for_a_stranger(int flags);
-  bool open_window();
+  bool open_guarded_view();
 
   std::shared_ptr<void> lease_;
-  std::shared_ptr<void> kept_for_consumers_;  // Lasts as long as this object.
-  std::shared_ptr<Window> window_;            // So does this, but it closes when `lease_` ends.
+  std::shared_ptr<void> kept_for_consumers_;   // Lasts as long as this object.
+  std::shared_ptr<GuardedView> guarded_view_;  // So does this, but it closes when `lease_` ends.
   ByteSpan bytes_;
   bool writable_;
   mutable bool was_used_ = false;

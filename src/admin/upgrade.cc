@@ -20,7 +20,8 @@ const protocol::MasterStatus& best_informed(const std::vector<protocol::MasterSt
   });
 }
 
-void find_laggards(const std::vector<protocol::MasterStatus>& answers, UpgradeStatus& status) {
+void find_lagging_replicas(const std::vector<protocol::MasterStatus>& answers,
+                           UpgradeStatus& status) {
   const Format fleet = status.formats.fleet;
   const protocol::MasterStatus& best = best_informed(answers);
   std::set<GroupId> current;
@@ -60,7 +61,7 @@ Result<UpgradeStatus> fetch_upgrade_status(const Access& access) {
   }
   std::ranges::sort(status.formats.masters, {}, &protocol::NodeFormat::name);
   if (status.is_finished()) {
-    find_laggards(survey->answers, status);
+    find_lagging_replicas(survey->answers, status);
   }
   return status;
 }

@@ -42,16 +42,16 @@ enum class Safeguard {
   kKeepPinned,      // `if_absent` never ends a pinned value,
   kEvictToReplace,  // and ends another only as an eviction.
   // Which disk is a master.
-  kNewDiskNewId,     // An empty disk never stands for the one that it replaces.
-  kRetireForGood,    // A disk that has been succeeded never gets its name back.
-  kSuccessorFirst,   // A predecessor keeps its vote until its successor shares it,
-  kOneVoteForAName,  // and the loss of both is that of one vote.
-  kLeaveAsLearner,   // A voter becomes a learner before it is removed.
-  kSealChanges,      // A change of voters is followed by an entry, and is not over before that.
-  kShareCommits,     // A replica without a leader applies a change that another has applied.
-  kFenceOldRuns,     // Of two copies of one disk, only the later process is heeded.
-  kLendToLaggards,   // A leader lends its group to a voter that can bring a member up to date.
-  kRestFailedHeirs,  // An heir that has failed to take over is held down.
+  kNewDiskNewId,       // An empty disk never stands for the one that it replaces.
+  kRetireForGood,      // A disk that has been succeeded never gets its name back.
+  kSuccessorFirst,     // A predecessor keeps its vote until its successor shares it,
+  kOneVoteForAName,    // and the loss of both is that of one vote.
+  kLeaveAsLearner,     // A voter becomes a learner before it is removed.
+  kSealChanges,        // A change of voters is followed by an entry, and is not over before that.
+  kShareCommits,       // A replica without a leader applies a change that another has applied.
+  kFenceOldRuns,       // Of two copies of one disk, only the later process is heeded.
+  kLendToLagging,      // A leader lends its group to a voter that can bring a member up to date.
+  kRestFailedTargets,  // A transfer target that has failed to take over is held down.
   // The roll call.
   kAwaitEveryVoter,   // Masters that restart elect nobody until every voter has answered,
   kAwaitOwners,       // most of their owners have checked in,
@@ -63,9 +63,11 @@ enum class Safeguard {
   kHearLinkedMasters,   // A voter is given up only in a census that includes every linked master.
   kAbortAfterReset,     // A write is not sent again to a shard that release 0.1 has reset.
   // Backups that can elect a leader.
-  kOwnersWitness,    // An owner takes nothing from a history that lacks a stamp which it has seen,
+  kOwnersWitness,    // An owner takes nothing from a history that lacks a change id which it has
+                     // seen,
   kMastersWitness,   // and nor does a master.
-  kReplaceFalseLog,  // A log that lacks its new leader's stamp is replaced, and never continued.
+  kReplaceFalseLog,  // A log that lacks its new leader's change id is replaced, and never
+                     // continued.
   kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
   kRefuteFalsePast,  // One that has applied what its leader lacks is never continued.
   kKeepApplied,      // No replica gives up an entry that it has applied.
@@ -73,16 +75,16 @@ enum class Safeguard {
   kSuspectAll,       // It uses no master at all once most of a group's voters seem to be.
   kRememberBackups,  // The first right disk clears none of those.
   kRecordCommits,    // A disk says that an idle group's last proposal is committed.
-  kDoubtForgotten,   // A reign that a chronicle no longer lists is one that it lacks.
+  kDoubtForgotten,   // A term span that a commit history no longer lists is one that it lacks.
   kOutbidBackups,    // A leader goes beyond any term that owners have heard from backups.
   kDoubtFalseRoot,   // A root that lacks what has been seen retires no disk, and fences no owner.
   // Who knows which owners are alive.
-  kLeadInStep,      // A master that has lost touch with the root's leader gives up its shards.
-  kFetchBulletins,  // Those that it keeps hear of the members through an owner.
-  kStoreWithLease,  // An owner takes no copies for a shard that it alone cannot hear.
-  kReadyWhenWhole,  // It is ready only once its predecessor's copies have been made again,
-  kKeepLastCopies,  // and outstays its drain's timeout while it has a value's last copy.
-  kAwaitFence,      // A fence is said to hold only once the fenced owner's leases are over.
+  kLeadInStep,           // A master that has lost touch with the root's leader gives up its shards.
+  kFetchRelayedRosters,  // Those that it keeps hear of the members through an owner.
+  kStoreWithLease,       // An owner takes no copies for a shard that it alone cannot hear.
+  kReadyWhenWhole,       // It is ready only once its predecessor's copies have been made again,
+  kKeepLastCopies,       // and outstays its drain's timeout while it has a value's last copy.
+  kAwaitFence,           // A fence is said to hold only once the fenced owner's leases are over.
   // A stopping owner counts on another holder
   kLeaveOnCurrentRecords,  // only while it would hear of that holder's dismissal,
   kVerifyBeforeLeaving,    // and only once that one has read its copy.
@@ -94,7 +96,7 @@ enum class Safeguard {
   kAwaitLastClaim,       // which lasts until the heir has heard the answer to its last claim.
   kInheritOwnPool,       // Only a run with its predecessor's pool is an heir,
   kDisinheritRemoved,    // and not if that owner was removed.
-  kKeepSightings,        // An heir is a witness of all that its predecessors have seen.
+  kKeepObservedCommits,  // An heir is a witness of all that its predecessors have seen.
   kVoidBeforeResigning,  // An owner gives up a lease only when its workers cannot use it.
   // A pool that outlives its owner.
   kClearEndedRows,       // The table ceases to list a value before its revocation is confirmed.

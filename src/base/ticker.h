@@ -4,7 +4,7 @@
 
 namespace poolkv {
 
-// Paces a chore that is offered a turn more often than it needs one.
+// Paces a periodic task that is offered a turn more often than it needs one.
 class Ticker {
  public:
   explicit Ticker(Duration interval) : interval_(interval) {}

@@ -1,6 +1,6 @@
 set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc threads.cc
             attach/attachment.cc attach/channel.cc attach/connection.cc attach/handshake.cc
-            attach/loan_inbox.cc attach/lone_mapping.cc attach/slot_buffer.cc
+            attach/loan_inbox.cc attach/guarded_mapping.cc attach/slot_buffer.cc
             copy/copier.cc copy/copy_threads.cc copy/direct_read.cc
             read/local_hit.cc read/lookup.cc read/reads.cc read/stopwatch.cc read/stream.cc
             read/probes.cc read/shared_checksums.cc read/verifying.cc

@@ -26,22 +26,22 @@ constexpr Duration kSoundFor = 1s;
 constexpr Duration kLatePromise = kLeaderLease - 2 * kTick;
 // For so long without a break, poor reach may be put down to a want of cores.
 constexpr Duration kLongestExcuse = 30s;
-// By then a follower has forgotten the backers that were lost along with this leader's.
+// By then a follower has forgotten the reachable voters that were lost along with this leader's.
 constexpr Duration kLongestBlockage = 2s;
 // Long enough to settle fences and serve, between two handovers that will probably fail.
-constexpr Duration kReignBeforeRetry = 5s;
+constexpr Duration kLeadBeforeRetry = 5s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
 
 Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaState& state,
-               Raft& raft, const Laggards& laggards, Time now)
+               Raft& raft, const LaggingReplicas& lagging_replicas, Time now)
     : context_(context),
       group_(group),
       machine_(machine),
       state_(state),
       raft_(raft),
-      laggards_(laggards),
+      lagging_replicas_(lagging_replicas),
       term_(state.term()),
       elected_(now),
       give_up_at_(now + kLongestPause),
@@ -60,7 +60,7 @@ Time Leader::sure_until() const {
   return enforced(Safeguard::kLeaderLease) ? lease_end_ : Time::max();
 }
 
-bool Leader::has_heir(Time now) const {
+bool Leader::has_transfer_target(Time now) const {
   return std::ranges::any_of(state_.membership().voters,
                              [&](MasterId voter) { return could_lead(voter, {}, now); });
 }
@@ -116,7 +116,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   follower.heard = now;
   follower.is_steady = promise.is_steady;
   follower.gets_its_cores = promise.gets_its_cores;
-  follower.failed_as_heir = promise.failed_as_heir;
+  follower.failed_as_transfer_target = promise.failed_as_transfer_target;
   if (promise.sent == Time{}) {
     return;
   }
@@ -136,11 +136,12 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   follower.keeps_up = promise.keeps_up;
   follower.is_backed = promise.is_backed;
   follower.reach = promise.reach;
-  follower.laggards = promise.laggards;
-  if (!has_laggard_beyond(promise.laggards, laggards_.in_touch(now), context_.options.self)) {
-    follower.reaches_missed_laggard_since.reset();
-  } else if (!follower.reaches_missed_laggard_since || !is_unbroken) {
-    follower.reaches_missed_laggard_since = now;
+  follower.lagging_replicas = promise.lagging_replicas;
+  if (!has_lagging_replica_beyond(promise.lagging_replicas, lagging_replicas_.in_touch(now),
+                                  context_.options.self)) {
+    follower.reaches_missed_lagging_replica_since.reset();
+  } else if (!follower.reaches_missed_lagging_replica_since || !is_unbroken) {
+    follower.reaches_missed_lagging_replica_since = now;
   }
   follower.needs_snapshot |= promise.needs_snapshot && !follower.sender && !follower.snapshot_sent;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
@@ -176,7 +177,7 @@ void Leader::on_query(MasterId from, const Query& query) {
                               .last = state_.applied(),
                               .applied = state_.applied(),
                               .voters = state_.membership().voters,
-                              .lineage = state_.applied_lineage()};
+                              .membership_history = state_.applied_membership_history()};
     context_.peers.send(from, {group_, Dismiss{query.life, farewell}});
     return;
   }
@@ -194,8 +195,8 @@ void Leader::on_query(MasterId from, const Query& query) {
 
 void Leader::admit_if_marked(MasterId master, const Follower& follower) {
   if (follower.rejoining && state_.applied().index > follower.marker_after) {
-    context_.peers.send(
-        master, {group_, Admit{*follower.rejoining, state_.applied(), state_.applied_lineage()}});
+    context_.peers.send(master, {group_, Admit{*follower.rejoining, state_.applied(),
+                                               state_.applied_membership_history()}});
   }
 }
 
@@ -261,8 +262,8 @@ void Leader::beat(Time now) {
   const Beat beat{term_, is_deaf ? Time{} : now,
                   std::exchange(applied_at_last_beat_, state_.finished())};
   if (phase_ == Phase::kHandingOver) {
-    if (heir_) {
-      context_.peers.send(*heir_, {group_, Bequest{term_}});
+    if (transfer_target_) {
+      context_.peers.send(*transfer_target_, {group_, Bequest{term_}});
     }
     if (take_over_) {
       context_.peers.send(take_over_->to, {group_, *take_over_});
@@ -299,9 +300,9 @@ void Leader::tick(Time now) {
   }
   could_write_ = context_.log.is_stalled() ? could_write_ : now;
   could_commit_ = std::max(could_commit_, quorum_time(&Follower::could_write, could_write_));
-  if (const auto rescuer = is_blocked(now) ? choose_rescuer(now) : std::nullopt) {
+  if (const auto target = is_blocked(now) ? choose_target_if_blocked(now) : std::nullopt) {
     note_relief(now);
-    hand_over(*rescuer, now);
+    hand_over(*target, now);
   }
   if (phase_ != Phase::kServing) {
     return;
@@ -372,7 +373,7 @@ void Leader::move_toward_placement(Time now) {
   }
   auto change = next_change(state_.membership(), wanted, context_.options.self, keeping_up);
   if (change) {
-    change->stamp = context_.random.next() | 1;
+    change->change_id = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }
 }
@@ -386,7 +387,7 @@ bool Leader::is_blocked(Time now) {
 
 // Any that could commit will do, since it can pass the group on. Without one this leader stays, as
 // it can still answer lookups.
-std::optional<MasterId> Leader::choose_rescuer(Time now) const {
+std::optional<MasterId> Leader::choose_target_if_blocked(Time now) const {
   std::vector<MasterId> able = state_.membership().voters;
   std::erase_if(able, [&](MasterId voter) { return !could_commit(voter, now); });
   return choose_last_resort(able, now);
@@ -438,40 +439,42 @@ bool Leader::is_worse_than_most(Time now) const {
   return (context_.fitness.is_starved() || is_cut_off) && 2 * steady > answering;
 }
 
-bool Leader::has_laggard_beyond(const std::vector<MasterId>& laggards,
-                                const std::vector<MasterId>& others, MasterId but) const {
-  return std::ranges::any_of(laggards, [&](MasterId master) {
+bool Leader::has_lagging_replica_beyond(const std::vector<MasterId>& lagging_replicas,
+                                        const std::vector<MasterId>& others, MasterId but) const {
+  return std::ranges::any_of(lagging_replicas, [&](MasterId master) {
     return master != but && !contains(others, master) &&
            state_.membership().role_of(master) != Role::kNone;
   });
 }
 
-bool Leader::would_abandon_laggard(MasterId heir, Time now) const {
-  return has_laggard_beyond(laggards_.in_touch(now), followers_.at(heir).laggards, heir);
+bool Leader::would_abandon_lagging_replica(MasterId transfer_target, Time now) const {
+  return has_lagging_replica_beyond(lagging_replicas_.in_touch(now),
+                                    followers_.at(transfer_target).lagging_replicas,
+                                    transfer_target);
 }
 
-// It need not be steady, since it has the group only until the laggard has caught up. A starved one
-// keeps it for that long too, or it would be lent the group again and again.
-std::optional<MasterId> Leader::choose_borrower(Time now) const {
+// It need not be steady, since it has the group only until the lagging replica has caught up. A
+// starved one keeps it for that long too, or it would be lent the group again and again.
+std::optional<MasterId> Leader::choose_temporary_target(Time now) const {
   for (const auto& [master, follower] : followers_) {
-    const std::optional<Time>& since = follower.reaches_missed_laggard_since;
-    if (since && now >= *since + kMissedLaggardFor && could_lead(master, {}, now) &&
-        !follower.failed_as_heir && !would_abandon_laggard(master, now)) {
+    const std::optional<Time>& since = follower.reaches_missed_lagging_replica_since;
+    if (since && now >= *since + kMissedLaggingReplicaFor && could_lead(master, {}, now) &&
+        !follower.failed_as_transfer_target && !would_abandon_lagging_replica(master, now)) {
       return master;
     }
   }
   return std::nullopt;
 }
 
-// Only a leader that cannot serve at all, or that is to lose its vote, takes an heir that is not
-// steady, for want of another.
+// Only a leader that cannot serve at all, or that is to lose its vote, takes a transfer target that
+// is not steady, for want of another.
 std::optional<MasterId> Leader::choose_successor(Time now) const {
   const bool wants_to_go = must_go(now) || is_worse_than_most(now);
   if (!wants_to_go && (now < context_.next_rebalance || context_.patience > kLeaderLease)) {
     return std::nullopt;
   }
-  if (const auto borrower = choose_borrower(now); borrower && !wants_to_go) {
-    return borrower;
+  if (const auto target = choose_temporary_target(now); target && !wants_to_go) {
+    return target;
   }
   std::vector<MasterId> candidates;
   if (const auto placement = context_.placements.find(group_);
@@ -492,7 +495,7 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     }
     const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;
     if (!could_lead(candidate, wants_to_go ? Duration{} : probation, now) ||
-        (!must_go(now) && !is_outgoing && would_abandon_laggard(candidate, now))) {
+        (!must_go(now) && !is_outgoing && would_abandon_lagging_replica(candidate, now))) {
       continue;
     }
     if (followers_.at(candidate).is_steady) {
@@ -506,16 +509,16 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
                                                         : std::nullopt;
 }
 
-// If all have failed as heirs, a leader that is of some use serves for a while first. It then draws
-// lots, so that one that always fails does not stand in the way of the others.
+// If all have failed as transfer targets, a leader that is of some use serves for a while first. It
+// then draws lots, so that one that always fails does not stand in the way of the others.
 std::optional<MasterId> Leader::choose_last_resort(const std::vector<MasterId>& able,
                                                    Time now) const {
   for (const MasterId master : able) {
-    if (!followers_.at(master).failed_as_heir) {
+    if (!followers_.at(master).failed_as_transfer_target) {
       return master;
     }
   }
-  if (able.empty() || (context_.would_lead && now < elected_ + kReignBeforeRetry)) {
+  if (able.empty() || (context_.would_lead && now < elected_ + kLeadBeforeRetry)) {
     return std::nullopt;
   }
   return able[context_.random.below(able.size())];
@@ -557,7 +560,7 @@ void Leader::note_relief(Time now) {
 // is given up first, and for the rest of the term.
 void Leader::hand_over(MasterId successor, Time now) {
   stop_serving();
-  heir_ = successor;
+  transfer_target_ = successor;
   context_.peers.send(successor, {group_, Bequest{term_}});
   raft_.hand_over(successor);
   give_up_at_ = now + kHandoverLimit;

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "consensus/context.h"
-#include "consensus/election/laggards.h"
+#include "consensus/election/lagging_replicas.h"
 #include "consensus/raft/raft.h"
 #include "consensus/replica_state.h"
 #include "consensus/snapshot/snapshot_stream.h"
@@ -15,12 +15,12 @@ namespace poolkv::consensus {
 class Leader {
  public:
   Leader(Context& context, GroupId group, StateMachine& machine, ReplicaState& state, Raft& raft,
-         const Laggards& laggards, Time now);
+         const LaggingReplicas& lagging_replicas, Time now);
 
   Term term() const { return term_; }
   Time sure_until() const;
   bool is_handing_over() const { return phase_ == Phase::kHandingOver; }
-  bool has_heir(Time now) const;
+  bool has_transfer_target(Time now) const;
   // These two allow for the voters from before a change, until a majority's disks know of it.
   std::vector<MasterId> possible_voters() const;
   std::vector<MasterId> sound_voters(Time now) const;
@@ -57,12 +57,12 @@ class Leader {
     std::optional<Time> would_lead_since;
     bool is_steady = false;
     bool gets_its_cores = false;
-    bool failed_as_heir = false;
+    bool failed_as_transfer_target = false;
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
-    std::vector<MasterId> laggards;
-    std::optional<Time> reaches_missed_laggard_since;
+    std::vector<MasterId> lagging_replicas;
+    std::optional<Time> reaches_missed_lagging_replica_since;
 
     std::optional<LifeId> rejoining;
     LogIndex marker_after{};  // Any later entry was made after it asked.
@@ -81,16 +81,16 @@ class Leader {
   void send_snapshot(MasterId master, Follower& follower, Time now);
   void move_toward_placement(Time now);
   bool is_blocked(Time now);
-  std::optional<MasterId> choose_rescuer(Time now) const;
+  std::optional<MasterId> choose_target_if_blocked(Time now) const;
   void compare_reach(Time now);
   bool is_unreached(Time now) const;
   bool must_go(Time now) const;
   bool is_worse_than_most(Time now) const;
-  // Whether a member other than `but` is among `laggards`, and not among `others`.
-  bool has_laggard_beyond(const std::vector<MasterId>& laggards,
-                          const std::vector<MasterId>& others, MasterId but) const;
-  bool would_abandon_laggard(MasterId heir, Time now) const;
-  std::optional<MasterId> choose_borrower(Time now) const;
+  // Whether a member other than `but` is among `lagging_replicas`, and not among `others`.
+  bool has_lagging_replica_beyond(const std::vector<MasterId>& lagging_replicas,
+                                  const std::vector<MasterId>& others, MasterId but) const;
+  bool would_abandon_lagging_replica(MasterId transfer_target, Time now) const;
+  std::optional<MasterId> choose_temporary_target(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
   std::optional<MasterId> choose_last_resort(const std::vector<MasterId>& able, Time now) const;
   bool could_commit(MasterId master, Time now) const;
@@ -105,14 +105,14 @@ class Leader {
   StateMachine& machine_;
   ReplicaState& state_;
   Raft& raft_;
-  const Laggards& laggards_;
+  const LaggingReplicas& lagging_replicas_;
   const Term term_;
   Phase phase_ = Phase::kElected;
   std::map<MasterId, Follower> followers_;
   const Time elected_;
   Time lease_end_;
   Time give_up_at_;
-  std::optional<MasterId> heir_;
+  std::optional<MasterId> transfer_target_;
   std::optional<RaftMessage> take_over_;
   std::optional<Time> poor_reach_since_;
   Time could_write_;   // When its own disk last worked,

@@ -41,15 +41,15 @@ struct Promise {
   Time sent;
   LogIndex applied{};
   bool keeps_up = false;
-  bool would_lead = false;         // Its disk works, and it is not leaving.
-  bool can_write = false;          // Its disk works.
-  bool is_backed = false;          // See election/backers.h.
-  bool is_steady = false;          // See election/fitness.h.
-  bool gets_its_cores = false;     // The same.
-  bool failed_as_heir = false;     // The same.
-  uint32_t reach = 0;              // See election/reach.h.
-  bool needs_snapshot = false;     // Its log may be of another history.
-  std::vector<MasterId> laggards;  // See election/laggards.h.
+  bool would_lead = false;                 // Its disk works, and it is not leaving.
+  bool can_write = false;                  // Its disk works.
+  bool is_backed = false;                  // See election/reachable_voters.h.
+  bool is_steady = false;                  // See election/fitness.h.
+  bool gets_its_cores = false;             // The same.
+  bool failed_as_transfer_target = false;  // The same.
+  uint32_t reach = 0;                      // See election/reach.h.
+  bool needs_snapshot = false;             // Its log may be of another history.
+  std::vector<MasterId> lagging_replicas;  // See election/lagging_replicas.h.
 };
 
 // The reply to a Descent, from a master that has yet to take its full place in the group.
@@ -58,7 +58,8 @@ struct Lagging {};
 // The reply to a Descent, from a replica that could vote for the sender and take its entries.
 struct Backing {};
 
-// From a leader that is handing over, to its heir. Raft tells only an heir that has caught up.
+// From a leader that is handing over, to its transfer target. Raft tells only a transfer target
+// that has caught up.
 struct Bequest {
   Term term{};
 };
@@ -87,7 +88,7 @@ struct Query {
 struct Admit {
   LifeId life{};
   EntryId marker;
-  Lineage lineage;
+  MembershipHistory membership_history;
 };
 
 // From anyone but a leader.
@@ -106,7 +107,7 @@ struct Dismiss {
 
 // From any master that knows: the root has committed that another disk succeeds the receiver.
 struct Retired {
-  Lineage lineage;  // The root's.
+  MembershipHistory membership_history;  // The root's.
 };
 
 // ---- Backups from before a change of members; see witness.h.
@@ -115,23 +116,23 @@ struct Retired {
 // every master.
 struct Descent {
   Term term{};
-  Lineage lineage;  // Of the whole log.
+  MembershipHistory membership_history;  // Of the whole log.
   Past past;
-  Stamp before_your_run;  // Unused. Only release 0.1 fills it.
-  bool refutes = false;   // The sender's log did not begin with the past that the receiver told of,
+  ChangeId before_your_run;  // Unused. Only release 0.1 fills it.
+  bool refutes = false;  // The sender's log did not begin with the past that the receiver told of,
   uint64_t refuted_branch = 0;  // on this branch.
-  Reign shared_reign;           // Unused too.
+  TermSpan shared_term_span;    // Unused too.
 };
 
 // ---- A master of release 0.1 asks before it obeys a reset. No later one answers, so it never
 // does.
 
-struct Inquiry {
-  uint64_t inquest = 0;
+struct LossCheck {
+  uint64_t loss_check = 0;
 };
 
-struct Testimony {
-  uint64_t inquest = 0;
+struct LogReport {
+  uint64_t loss_check = 0;
   LogSummary summary;
   bool has_leader = false;
 };
@@ -154,7 +155,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing, Bequest, Stranded,
+               ChunkTaken, LossCheck, LogReport, Descent, Lagging, Backing, Bequest, Stranded,
                StrandedElsewhere>
       body;
 };

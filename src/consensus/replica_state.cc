@@ -15,13 +15,14 @@ LogIndex ReplicaState::finished() const {
 }
 
 bool ReplicaState::is_changing_members() const {
-  return !unapplied_stamps_.empty();
+  return !unapplied_change_ids_.empty();
 }
 
-Lineage ReplicaState::lineage() const {
-  Lineage lineage = lineage_;
-  lineage.stamps.insert(lineage.stamps.end(), unapplied_stamps_.begin(), unapplied_stamps_.end());
-  return lineage;
+MembershipHistory ReplicaState::membership_history() const {
+  MembershipHistory membership_history = membership_history_;
+  membership_history.change_ids.insert(membership_history.change_ids.end(),
+                                       unapplied_change_ids_.begin(), unapplied_change_ids_.end());
+  return membership_history;
 }
 
 LogSummary ReplicaState::summary(MasterId self) const {
@@ -38,12 +39,12 @@ LogSummary ReplicaState::summary(MasterId self) const {
           .next_voters = next.voters,
           .can_campaign = contains(membership_.voters, self),
           .is_intact = applied_ != EntryId{} && !predates_reset(),
-          .lineage = lineage(),
-          .reign = newest_reign()};
+          .membership_history = membership_history(),
+          .term_span = newest_term_span()};
 }
 
 Descent ReplicaState::descent(MasterId to, const Witness& witness) const {
-  Descent descent{.term = term_, .lineage = lineage(), .past = past()};
+  Descent descent{.term = term_, .membership_history = membership_history(), .past = past()};
   const std::optional<Past> theirs = witness.past_of(to);
   if (theirs && !began_with(*theirs) && enforced(Safeguard::kRefuteFalsePast)) {
     descent.refutes = true;
@@ -103,10 +104,12 @@ void ReplicaState::record(Term term_before_entries, std::vector<Entry> entries,
 // An idle group has no later entry to say that its last proposal is committed. After a restart that
 // would pass for one that never was, and a leader among backups would overwrite it.
 void ReplicaState::record_commits() {
-  if (const Reign reign = chronicle_.newest(); reign.last > recorded_commit_) {
-    write(LogRecord{
-        .group = group_, .term = term_, .committed = {reign.term, reign.last}, .branch = branch_});
-    recorded_commit_ = reign.last;
+  if (const TermSpan term_span = commit_history_.newest(); term_span.last > recorded_commit_) {
+    write(LogRecord{.group = group_,
+                    .term = term_,
+                    .committed = {term_span.term, term_span.last},
+                    .branch = branch_});
+    recorded_commit_ = term_span.last;
   }
 }
 
@@ -118,10 +121,10 @@ size_t ReplicaState::apply_next(Time now) {
   applied_ = entry.id;
   if (entry.changes_members) {
     membership_.apply(*decode<MemberChange>(entry.data));
-    lineage_.stamps.push_back(unapplied_stamps_.front());
-    unapplied_stamps_.erase(unapplied_stamps_.begin());
+    membership_history_.change_ids.push_back(unapplied_change_ids_.front());
+    unapplied_change_ids_.erase(unapplied_change_ids_.begin());
   } else if (!entry.data.empty()) {
-    chronicle_.add(entry.id.term, entry.id.index, entry.data);
+    commit_history_.add(entry.id.term, entry.id.index, entry.data);
     machine_.apply(entry.id.index, entry.data, now);
   }
   return entry.data.size();
@@ -131,15 +134,16 @@ std::unique_ptr<Snapshot> ReplicaState::snapshot() {
   return with_header({.term = term_,
                       .last = applied_,
                       .membership = membership_,
-                      .lineage = lineage_,
+                      .membership_history = membership_history_,
                       .branch = branch_,
-                      .chronicle = chronicle_},
+                      .commit_history = commit_history_},
                      log_.format(), applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
 bool ReplicaState::install(SnapshotIntake& intake) {
-  const Stamp newest = intake.header()->lineage.newest();
-  const uint64_t branch = lineage().has(newest) ? branch_ : raw(newest.index) ^ newest.random;
+  const ChangeId newest = intake.header()->membership_history.newest();
+  const uint64_t branch =
+      membership_history().has(newest) ? branch_ : raw(newest.index) ^ newest.random;
   if (!load(intake)) {
     return false;
   }
@@ -156,9 +160,9 @@ bool ReplicaState::load(SnapshotIntake& intake) {
   applied_ = intake.header()->last;
   recorded_commit_ = applied_.index;
   membership_ = intake.header()->membership;
-  lineage_ = intake.header()->lineage;
+  membership_history_ = intake.header()->membership_history;
   branch_ = intake.header()->branch;
-  chronicle_ = intake.header()->chronicle;
+  commit_history_ = intake.header()->commit_history;
   return true;
 }
 
@@ -182,31 +186,32 @@ bool ReplicaState::has(EntryId id) const {
   return id.index >= applied_.index && id.index <= last().index && id_at(id.index) == id;
 }
 
-bool ReplicaState::has(Reign reign) const {
-  if (reign.last <= applied_.index) {
-    return reign.last < lineage_.horizon || chronicle_.has(reign);
+bool ReplicaState::has(TermSpan term_span) const {
+  if (term_span.last <= applied_.index) {
+    return term_span.last < membership_history_.horizon || commit_history_.has(term_span);
   }
-  return reign.last <= last().index && chronicle_ahead().has(reign);
+  return term_span.last <= last().index && commit_history_ahead().has(term_span);
 }
 
 bool ReplicaState::is_continued_by(const SnapshotHeader& snapshot) const {
-  return applied_.index < snapshot.lineage.horizon ||
-         (snapshot.chronicle.has(chronicle_.newest()) && snapshot.lineage.has(lineage_.newest()));
+  return applied_.index < snapshot.membership_history.horizon ||
+         (snapshot.commit_history.has(commit_history_.newest()) &&
+          snapshot.membership_history.has(membership_history_.newest()));
 }
 
 bool ReplicaState::began_with(const Past& past) const {
   const auto [term, index] = past.applied;
   if (index == applied_.index && term != applied_.term) {
-    return false;  // Reigns say nothing of empty entries, and an idle group sends no other.
+    return false;  // Term spans say nothing of empty entries, and an idle group sends no other.
   }
   if (index <= applied_.index) {
-    return chronicle_.began_with(past.reign, term, index);
+    return commit_history_.began_with(past.term_span, term, index);
   }
-  return has(past.applied) && chronicle_ahead().began_with(past.reign, term, index);
+  return has(past.applied) && commit_history_ahead().began_with(past.term_span, term, index);
 }
 
-Chronicle ReplicaState::chronicle_ahead() const {
-  Chronicle ahead{{chronicle_.newest()}};
+CommitHistory ReplicaState::commit_history_ahead() const {
+  CommitHistory ahead{{commit_history_.newest()}};
   for (const Entry& entry : unapplied_) {
     if (!entry.changes_members && !entry.data.empty()) {
       ahead.add(entry.id.term, entry.id.index, entry.data);
@@ -230,7 +235,8 @@ void ReplicaState::append(Term term_before_entries, std::vector<Entry>& entries)
   for (Entry& entry : entries) {
     if (std::exchange(previous, entry.id) == last()) {
       if (entry.changes_members) {
-        unapplied_stamps_.push_back({entry.id.index, decode<MemberChange>(entry.data)->stamp});
+        unapplied_change_ids_.push_back(
+            {entry.id.index, decode<MemberChange>(entry.data)->change_id});
       } else if (!entry.data.empty()) {
         machine_.appended(entry.id.index, entry.data);
       }
@@ -248,7 +254,8 @@ void ReplicaState::truncate_from(LogIndex index) {
     unapplied_bytes_ -= unapplied_.back().data.size();
     unapplied_.pop_back();
   }
-  std::erase_if(unapplied_stamps_, [&](Stamp stamp) { return stamp.index >= index; });
+  std::erase_if(unapplied_change_ids_,
+                [&](ChangeId change_id) { return change_id.index >= index; });
 }
 
 void ReplicaState::write(const LogItem& item) {

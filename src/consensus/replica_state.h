@@ -26,13 +26,13 @@ class ReplicaState {
   LogIndex finished() const;  // As much of that as the state machine has carried out.
   EntryId last() const { return unapplied_.empty() ? applied_ : unapplied_.back().id; }
   const Membership& membership() const { return membership_; }
-  const Lineage& applied_lineage() const { return lineage_; }
-  Lineage lineage() const;                                           // Of the whole log.
-  Reign newest_reign() const { return chronicle_ahead().newest(); }  // The same.
-  const Chronicle& applied_chronicle() const { return chronicle_; }
+  const MembershipHistory& applied_membership_history() const { return membership_history_; }
+  MembershipHistory membership_history() const;  // Of the whole log.
+  TermSpan newest_term_span() const { return commit_history_ahead().newest(); }  // The same.
+  const CommitHistory& applied_commit_history() const { return commit_history_; }
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
-  bool has(Reign reign) const;
+  bool has(TermSpan term_span) const;
   // Whether that state has every proposal and every change of members that this one has applied.
   bool is_continued_by(const SnapshotHeader& snapshot) const;
   bool began_with(const Past& past) const;
@@ -40,12 +40,12 @@ class ReplicaState {
   // It has heard a term from after a reset, and its log is from before.
   bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
   LogSummary summary(MasterId self) const;
-  Past past() const { return {applied_, chronicle_.newest(), branch_}; }
+  Past past() const { return {applied_, commit_history_.newest(), branch_}; }
   Descent descent(MasterId to, const Witness& witness) const;
   // A reset has given up all that came before it.
   bool is_refuted_by(const Descent& descent) const {
     return descent.refutes && descent.refuted_branch == branch_ &&
-           applied_.index >= descent.lineage.horizon;
+           applied_.index >= descent.membership_history.horizon;
   }
   RaftStart raft_start(MasterId self) const;
 
@@ -69,7 +69,8 @@ class ReplicaState {
   std::optional<Position> needs_from() const { return needs_from_; }
 
  private:
-  Chronicle chronicle_ahead() const;  // From the newest applied reign to the end of the log.
+  CommitHistory commit_history_ahead()
+      const;  // From the newest applied term span to the end of the log.
   EntryId id_at(LogIndex index) const;
   void append(Term term_before_entries, std::vector<Entry>& entries);
   void truncate_from(LogIndex index);
@@ -82,9 +83,9 @@ class ReplicaState {
   Term term_{};
   EntryId applied_;
   Membership membership_;
-  Lineage lineage_;
-  std::vector<Stamp> unapplied_stamps_;
-  Chronicle chronicle_;
+  MembershipHistory membership_history_;
+  std::vector<ChangeId> unapplied_change_ids_;
+  CommitHistory commit_history_;
   uint64_t branch_ = 0;
   std::deque<Entry> unapplied_;
   uint64_t unapplied_bytes_ = 0;

@@ -1,5 +1,5 @@
 // How a worker gets the shared memory. The owner's socket keeps messages whole. Its first one is a
-// Greeting, and if that is a welcome, the next ones carry files: the index, the worker's
+// Handshake, and if that is a welcome, the next ones carry files: the index, the worker's
 // lease table, its mailboxes, the segments in order, and the annex. The worker sends the mark of
 // the format that it has chosen, unless that is 10, and then its requests. The owner sends only
 // loans from then on.
@@ -20,12 +20,12 @@
 
 namespace poolkv::pool {
 
-// Covers the Greeting and everything in shared memory. It is frozen: new fields go in annex.h.
+// Covers the Handshake and everything in shared memory. It is frozen: new fields go in annex.h.
 inline constexpr uint32_t kLayoutVersion = 9;
 
 inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
 
-struct Greeting {
+struct Handshake {
   uint32_t layout_version = kLayoutVersion;  // Comes first in every version.
   std::string refusal;                       // Empty for a welcome.
   uint64_t pool_bytes = 0;

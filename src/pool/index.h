@@ -14,7 +14,7 @@
 namespace poolkv::pool {
 
 // An entry as it was read, which may be torn unless `still_shows` holds afterwards.
-struct Sighting {
+struct IndexRead {
   IndexEntry entry;
   uint64_t version = 0;
 };
@@ -33,9 +33,9 @@ class Index {
   // Spares hits on the first `slots` their page faults.
   void populate(uint16_t shards, uint32_t slots) const;
 
-  std::optional<Sighting> find(const Digest& key) const;
+  std::optional<IndexRead> find(const Digest& key) const;
   // Whether the entry has stayed published, unchanged, ever since it was seen.
-  bool still_shows(const Sighting& sighting) const;
+  bool still_shows(const IndexRead& read) const;
   // The epoch of the shard's serving lease, or none if that has run out. Reads the clock.
   Epoch serving_epoch(GroupId shard) const;
   void prefetch(GroupId shard) const;
@@ -86,14 +86,14 @@ inline Index::Link& Index::head_of(const Digest& key) const {
   return heads_[key.low & head_mask_];
 }
 
-inline std::optional<Sighting> Index::find(const Digest& key) const {
+inline std::optional<IndexRead> Index::find(const Digest& key) const {
   // A reader that is overtaken can be led from one chain into another.
   uint32_t link = head_of(key);
   for (int step = 0; link != 0 && step < kLongestChain; ++step) {
     const Entry& entry = entries_[link - 1];
     const uint64_t version = entry.version;
     if (version % 2 == 1 && entry.is_for(key)) {
-      return Sighting{
+      return IndexRead{
           {key, SlotId{link - 1}, {entry.offset, entry.size}, entry.epoch, entry.checksum},
           version};
     }
@@ -102,8 +102,8 @@ inline std::optional<Sighting> Index::find(const Digest& key) const {
   return std::nullopt;
 }
 
-inline bool Index::still_shows(const Sighting& sighting) const {
-  return entries_[raw(sighting.entry.slot)].version == sighting.version;
+inline bool Index::still_shows(const IndexRead& read) const {
+  return entries_[raw(read.entry.slot)].version == read.version;
 }
 
 inline Epoch Index::serving_epoch(GroupId shard) const {

@@ -10,30 +10,30 @@
 namespace poolkv::pool {
 
 // The clock is read between the two looks, so the entry was published while the lease held.
-inline bool still_holds(const Index& index, const Sighting& sighting, GroupId shard) {
-  const Epoch epoch = sighting.entry.epoch;
-  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && index.still_shows(sighting);
+inline bool still_holds(const Index& index, const IndexRead& read, GroupId shard) {
+  const Epoch epoch = read.entry.epoch;
+  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && index.still_shows(read);
 }
 
 // Gives the key's entry, with a claim on its slot.
 inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases,
                                                  const Digest& key, GroupId shard) {
-  const std::optional<Sighting> sighting = index.find(key);
-  if (!sighting) {
+  const std::optional<IndexRead> read = index.find(key);
+  if (!read) {
     return std::nullopt;
   }
-  leases.claim(sighting->entry.slot);
-  if (!still_holds(index, *sighting, shard)) {
-    leases.drop_claim(sighting->entry.slot);
+  leases.claim(read->entry.slot);
+  if (!still_holds(index, *read, shard)) {
+    leases.drop_claim(read->entry.slot);
     return std::nullopt;
   }
-  return sighting->entry;
+  return read->entry;
 }
 
 // For a worker that does not want the bytes.
 inline bool is_published(const Index& index, const Digest& key, GroupId shard) {
-  const std::optional<Sighting> sighting = index.find(key);
-  return sighting && still_holds(index, *sighting, shard);
+  const std::optional<IndexRead> read = index.find(key);
+  return read && still_holds(index, *read, shard);
 }
 
 }  // namespace poolkv::pool

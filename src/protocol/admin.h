@@ -120,7 +120,7 @@ struct MasterStatus {
   uint64_t known_runs = 0;        // Unused. Only release 0.1 sets it.
   std::vector<ReplicaStatus> groups;
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
-  FleetId origin{};                              // See Affiliation.
+  FleetId origin{};                              // See CheckInReply.
   Hearsay hearsay;                               // Blank unless it is later than `version`.
   uint32_t former_masters = 0;                   // How many have been removed.
   Incarnation newest{};                          // Unused too.

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "base/chronicle.h"
+#include "consensus/recovery/commit_history.h"
 #include "protocol/admin.h"
 #include "protocol/chain.h"
 #include "protocol/fleet.h"
@@ -12,17 +12,17 @@
 
 namespace poolkv::protocol {
 
-// From an owner to every master, at every renewal. Answered with an Affiliation. A master serves a
+// From an owner to every master, at every renewal. Answered with an CheckInReply. A master serves a
 // link only while the last of these named its own fleet.
 struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
   bool is_answered = false;  // The master has lately answered one in time for a lease.
-  LogIndex known_version{};  // Of the latest Affiliation that named the masters.
+  LogIndex known_version{};  // Of the latest CheckInReply that named the masters.
   // Those masters, if this one has said an earlier version, since its disk may have missed a
   // change, or another fleet, since it may have been formatted by mistake.
   std::vector<MasterInfo> masters;
-  // By group. Left out if this master has been told of the same stamps, reigns and terms.
-  std::vector<Sighting> sightings;
+  // By group. Left out if this master has been told of the same change ids, term spans and terms.
+  std::vector<ObservedCommit> observed_commits;
   // The disks that have lately answered: this master's, the others of its fleet, and those of the
   // owner's fleet if a reset has made that out of this master's.
   std::vector<MasterId> heard;
@@ -42,16 +42,17 @@ struct Standing {
 // else from a link unless the last of these named its own fleet.
 //
 // Every master says where the others are, so an owner that reaches any of them finds the leaders.
-struct Affiliation {
+struct CheckInReply {
   FleetId fleet{};  // Zero while the master does not know.
   bool leads_root = false;
   // The rest is blank while the master has no committed state of the root.
-  FleetId origin{};                 // The fleet's id at its founding. A reset keeps this one.
-  LogIndex version{};               // Of the root's state. It grows through a reset too.
-  std::vector<MasterInfo> masters;  // Left out for an owner that knows this version.
-  Lineage lineage;                  // The root's. Left out with the masters.
-  MasterId disk{};                  // The sender's. It is never blank.
-  // In answer to sightings, even while the rest is blank: one for each group that it votes in.
+  FleetId origin{};                      // The fleet's id at its founding. A reset keeps this one.
+  LogIndex version{};                    // Of the root's state. It grows through a reset too.
+  std::vector<MasterInfo> masters;       // Left out for an owner that knows this version.
+  MembershipHistory membership_history;  // The root's. Left out with the masters.
+  MasterId disk{};                       // The sender's. It is never blank.
+  // In answer to observed commits, even while the rest is blank: one for each group that it votes
+  // in.
   std::vector<Standing> standings;
   bool is_being_reset = false;  // Unused. Only release 0.1 sets it.
   Time asked;                   // When the check-in that it answers was sent, if there was one.
@@ -67,14 +68,14 @@ struct Hello {
 struct Leading {
   GroupId group{};
   Term term{};
-  Lineage lineage;
+  MembershipHistory membership_history;
 };
 
 using ToMaster =
     std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order, Recover,
-                 Reset, CheckIn, QuorumLookup, AskBulletin, SealedBulletin, ProbeChain>;
+                 Reset, CheckIn, QuorumLookup, AskRelayedRoster, SealedRelayedRoster, ProbeChain>;
 using FromMaster =
     std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult,
-                 Affiliation, QuorumAnswer, AskBulletin, SealedBulletin, ChainProbed>;
+                 CheckInReply, QuorumAnswer, AskRelayedRoster, SealedRelayedRoster, ChainProbed>;
 
 }  // namespace poolkv::protocol

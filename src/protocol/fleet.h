@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/digest.h"
 #include "base/format.h"
 #include "base/ids.h"
+#include "consensus/recovery/commit_history.h"
 #include "protocol/reclaim.h"
 #include "protocol/reuse.h"
 
@@ -157,19 +157,19 @@ struct FleetUpdate {
   std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
   Time stamp;                         // On the leader's clock; only echoed.
-  Reign reign;                        // Only for a member.
+  TermSpan term_span;                 // Only for a member.
   Since<Format::k11, Format> format;  // The fleet's.
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that
 // leader, and brings the answer back.
-struct AskBulletin {
+struct AskRelayedRoster {
   LogIndex known_version{};
   LinkId asker{};  // The owner's link to that master; only echoed.
 };
 
-// The members, for masters' eyes: see master/core/membership/bulletin.h.
-struct SealedBulletin {
+// The members, for masters' eyes: see master/core/membership/relayed_roster.h.
+struct SealedRelayedRoster {
   LinkId asker{};
   Bytes bytes;
   Digest tag;

@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/lineage.h"
+#include "consensus/recovery/membership_history.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -18,7 +18,8 @@ struct QuorumLookup {
   Incarnation owner{};
   GroupId shard{};
   Digest key;
-  Stamp stamp;  // The shard's newest that the owner knows. A replica that lacks it has no vote.
+  ChangeId
+      change_id;  // The shard's newest that the owner knows. A replica that lacks it has no vote.
 };
 
 // The replica cannot vouch for what it has applied.

@@ -4,9 +4,9 @@
 
 #include <variant>
 
-#include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/percent.h"
+#include "consensus/recovery/commit_history.h"
 #include "protocol/reclaim.h"
 #include "protocol/value.h"
 
@@ -130,7 +130,7 @@ struct Renewed {
   // writes until the next renewal. The rest are refused before their bytes have moved.
   Percent admitted_saves = kAll;
   bool is_whole = false;  // Every value of the shard has all its copies.
-  Reign reign;
+  TermSpan term_span;
   LogIndex roster{};  // The root's version, of the roster under which the lease is given.
 };
 
@@ -184,7 +184,7 @@ struct Revoke {
 struct Decided {
   WriteId id;
   WriteOutcome outcome{};
-  Reign reign;  // So that the writer is a witness of it.
+  TermSpan term_span;  // So that the writer is a witness of it.
 };
 
 // Fetch this value, then send an Adopt.

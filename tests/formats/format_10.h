@@ -9,7 +9,7 @@
 #include "master/core/shard_state/shard_state.h"
 #include "master/daemon/cluster_id.h"
 #include "net/links/frame.h"
-#include "net/links/greeting.h"
+#include "net/links/links.h"
 #include "pool/handover.h"
 #include "pool/index.h"
 #include "pool/lease_table.h"
@@ -41,8 +41,8 @@ inline void record_envelopes() {
                                             pool::Mailboxes::bytes(), pool::kSegmentBytes}));
 }
 
-// That release kept these three types in its .cc files.
-template <class Label, class Piece, class MastersIntroduction>
+// That release kept the first three types in its .cc files, and had other names for the rest.
+template <class Label, class Piece, class MastersIntroduction, class RelayedRoster, class Handshake>
 void record_format_10(auto& recorder) {
   record_envelopes();
 
@@ -52,14 +52,14 @@ void record_format_10(auto& recorder) {
   recorder.template record<MastersIntroduction>("Introduction");
   recorder.template record<consensus::FrameHeader>("FrameHeader");
   recorder.template record<consensus::Message>("Message");
-  recorder.template record<master::Bulletin>("Bulletin");
+  recorder.template record<RelayedRoster>("RelayedRoster");
 
   recorder.template record<transfer::Introduction>("Introduction");
   recorder.template record<transfer::Request>("Request");
   recorder.template record<transfer::Reply>("Reply");
   recorder.template record<protocol::PeerNote>("PeerNote");
 
-  recorder.template record<pool::Greeting>("Greeting");
+  recorder.template record<Handshake>("Handshake");
   recorder.template record<protocol::WorkerRequest>("WorkerRequest");
   recorder.template record<protocol::WorkerReply>("WorkerReply");
 

@@ -28,7 +28,7 @@ struct CodecOfFormat {
 };
 
 void record(Format format) {
-  print_line("a greeting", net::encode_greeting({net::Role::kOwner, "o1", {Format::k10, format}}));
+  print_line("a greeting", net::encode_handshake({net::Role::kOwner, "o1", {Format::k10, format}}));
   Bytes request;
   transfer::FrameWriter().append(transfer::Ping{}, format, request);
   transfer::FrameMac().sign(request);
@@ -36,7 +36,8 @@ void record(Format format) {
   print_line("a marked number", encode_marked(uint8_t{1}, format));
 
   Recorder recorder(CodecOfFormat{format});
-  record_format_10<consensus::Label, master::Piece, master::Introduction>(recorder);
+  record_format_10<consensus::Label, master::Piece, master::Introduction, master::RelayedRoster,
+                   pool::Handshake>(recorder);
   if (format >= Format::k11) {
     recorder.record<FormatRange>("FormatRange");
     recorder.record<protocol::Lent>("protocol::Lent");

@@ -27,5 +27,6 @@ int main() {
   formats::print_line("a marked number", encode(uint8_t{1}));
 
   formats::Recorder recorder(formats::ReleasedCodec{});
-  formats::record_format_10<consensus::Label, master::Piece, master::Introduction>(recorder);
+  formats::record_format_10<consensus::Label, master::Piece, master::Introduction, master::Bulletin,
+                            pool::Greeting>(recorder);
 }

@@ -1,7 +1,7 @@
-// The bytes of a control link, cut anywhere: frames, and the greeting in them.
+// The bytes of a control link, cut anywhere: frames, and the handshake in them.
 #include "input.h"
 #include "net/links/frame.h"
-#include "net/links/greeting.h"
+#include "net/links/handshake.h"
 
 namespace poolkv::fuzz {
 
@@ -9,9 +9,9 @@ void run(Input& input) {
   net::FrameReader reader;
   while (!input.done()) {
     Bytes wire;
-    Bytes greeting = net::encode_greeting(input.make<net::Greeting>());
-    input.damage(greeting);
-    net::append_frame(input.byte() % 2 == 0 ? greeting : input.take(input.byte() * 64), wire);
+    Bytes handshake = net::encode_handshake(input.make<net::Handshake>());
+    input.damage(handshake);
+    net::append_frame(input.byte() % 2 == 0 ? handshake : input.take(input.byte() * 64), wire);
     if (input.byte() == 255) {
       input.damage(wire);
     }
@@ -24,7 +24,7 @@ void run(Input& input) {
       rest = rest.subspan(size);
       auto frame = reader.next(net::kMaxFrameBytes);
       for (; frame && *frame; frame = reader.next(net::kMaxFrameBytes)) {
-        (void)net::decode_greeting(**frame);
+        (void)net::decode_handshake(**frame);
       }
       if (!frame) {
         return;

@@ -3,7 +3,7 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim backups.cc departures.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
+add_executable(poolkv-sim backups.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
                           master_process.cc
                           nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
@@ -16,7 +16,7 @@ if(POOLKV_SABOTAGE)
   # Any change shifts what each seed does. So these are only the ones that a few hundred seeds catch,
   # and the rest have unit tests.
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
-                    lend-to-laggards fetch-bulletins store-with-lease ready-when-whole keep-last-copies await-fence
+                    lend-to-lagging fetch-relayed-rosters store-with-lease ready-when-whole keep-last-copies await-fence
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
                     retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
@@ -40,9 +40,9 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  add_test(NAME sim_without_keep-sightings COMMAND poolkv-sim --kept-pools --backups --seeds 500)
-  set_tests_properties(sim_without_keep-sightings PROPERTIES LABELS sabotage
-                       ENVIRONMENT POOLKV_WITHOUT=keep-sightings)
+  add_test(NAME sim_without_keep-observed-commits COMMAND poolkv-sim --kept-pools --backups --seeds 500)
+  set_tests_properties(sim_without_keep-observed-commits PROPERTIES LABELS sabotage
+                       ENVIRONMENT POOLKV_WITHOUT=keep-observed-commits)
 elseif(POOLKV_SANITIZE)
   add_test(NAME sim_kept_pools COMMAND poolkv-sim --kept-pools --seeds 30)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)

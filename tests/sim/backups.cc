@@ -10,7 +10,7 @@ const World& Simulation::run_with_backups() {
   watch_saved_copies();
   await([this] { return what_is_unhealed(); });
   if (masters_.size() == 1 && world_.chance(0.3)) {
-    grow_to(3);  // So the backups have stamps of their own.
+    grow_to(3);  // So the backups have change ids of their own.
   }
   work_for(world_.between(100ms, 1s));
   if (world_.chance(0.3)) {
@@ -58,25 +58,25 @@ void Simulation::go_on_and_back() {
 // back.
 void Simulation::take_back_elections() {
   world_.run_for(3s);
-  const Reigns before = reigns();
+  const TermSpans before = term_spans();
   const Disks own = copy_disks(/*stops_them=*/false);
   for (int restarts = 0; restarts < 3; ++restarts) {
     copy_disks(/*stops_them=*/true);
     await([this] { return what_is_unhealed(); });
   }
-  if (reigns() == before) {
+  if (term_spans() == before) {
     world_.log("fault: the masters go back to earlier terms");
     put_in(own);
     await([this] { return what_is_unhealed(); });
   }
 }
 
-Simulation::Reigns Simulation::reigns() const {
-  Reigns newest;
+Simulation::TermSpans Simulation::term_spans() const {
+  TermSpans newest;
   for (size_t master = 0; master < masters_.size(); ++master) {
     for (size_t id = 0; id <= settings_.shards; ++id) {
       const auto group = static_cast<GroupId>(id);
-      newest[{master, group}] = masters_[master].chronicle(group).newest();
+      newest[{master, group}] = masters_[master].commit_history(group).newest();
     }
   }
   return newest;
@@ -298,13 +298,13 @@ void Simulation::fork(const Disks& backups, Disks good, size_t listed_owners) {
   const size_t early = has_grown ? 0 : world_.random.below(good.size());
   world_.log("the two histories meet");
   put_in(std::span(good).first(early));
-  const Reigns applied = reigns();
+  const TermSpans applied = term_spans();
   world_.run_for(world_.between(0s, 2s));
   network_.heal();
   world_.run_for(world_.between(1s, 4s));
-  for (const auto& [replica, reign] : applied) {
+  for (const auto& [replica, term_span] : applied) {
     const MasterProcess& master = masters_[replica.first];
-    world_.require(master.chronicle(replica.second).has(reign),
+    world_.require(master.commit_history(replica.second).has(term_span),
                    master.name() + " has given up an entry that it had applied");
   }
 

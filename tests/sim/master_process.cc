@@ -56,7 +56,9 @@ class MasterProcess::Witness : public consensus::StateMachine {
 
   void appended(LogIndex index, ByteSpan entry) override { real().appended(index, entry); }
   void truncated(LogIndex index) override { real().truncated(index); }
-  void seated(const consensus::Seat& seat) override { real().seated(seat); }
+  void on_voter_view(const consensus::VoterView& voter_view) override {
+    real().on_voter_view(voter_view);
+  }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
     if (process_.is_astray()) {
       real().apply(index, entry, now);
@@ -79,7 +81,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));
     process_.world_.require(
-        process_.is_astray() || process_.chronicle(group_).newest().last >= committed_before_,
+        process_.is_astray() || process_.commit_history(group_).newest().last >= committed_before_,
         process_.name() + " was elected with a log that lacks a committed entry");
     real().lead(term, now);
   }

@@ -156,13 +156,13 @@ void OwnerProcess::stop_when_allowed() {
 
 void OwnerProcess::on_start() {
   owner::Environment environment = take_pool();
-  owner::Allegiance::Addresses founders;
+  owner::FleetSelector::Addresses founders;
   for (size_t index = 0; index < cluster_.founders; ++index) {
     founders.insert(cluster_.masters[index]->name());
   }
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
-                owner::Allegiance(founders, std::exchange(successor_, {})), std::move(environment),
-                world_.random.next());
+                owner::FleetSelector(founders, std::exchange(successor_, {})),
+                std::move(environment), world_.random.next());
   core_->set_pool_kept(cluster_.keeps_pools);
   for (const owner::Copy& kept : core_->copies().by_slot()) {
     show_good_copies(kept.value.key);
@@ -292,7 +292,7 @@ void OwnerProcess::restart_soon() {
   });
 }
 
-void OwnerProcess::on_fleet_replaced(const protocol::Affiliation& successor) {
+void OwnerProcess::on_fleet_replaced(const protocol::CheckInReply& successor) {
   world_.require(cluster_.oracle.was_replaced(member_.fleet),
                  name() + " took its fleet for replaced");
   successor_ = successor;

@@ -110,7 +110,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_bad_copy(const protocol::Value& value, owner::BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
-  void on_fleet_replaced(const protocol::Affiliation& successor) override;
+  void on_fleet_replaced(const protocol::CheckInReply& successor) override;
 
   void pull(const transfer::Pull& pull) override;
   void withdraw(transfer::PullId id) override;
@@ -136,7 +136,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   Keeper keeper_{world_, identity_.pool_bytes, cluster_.settings.shards};
   std::shared_ptr<MemoryPool> pool_;
   std::optional<owner::Owner> core_;
-  protocol::Affiliation successor_;  // For the next run.
+  protocol::CheckInReply successor_;  // For the next run.
 
   std::map<LinkId, std::pair<MasterProcess*, std::shared_ptr<Link>>> links_;
   std::map<WorkerId, Attached> workers_;

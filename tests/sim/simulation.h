@@ -22,7 +22,8 @@ class Simulation {
 
  private:
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
-  using Reigns = std::map<std::pair<size_t, GroupId>, Reign>;  // The newest, by master and group.
+  using TermSpans =
+      std::map<std::pair<size_t, GroupId>, TermSpan>;  // The newest, by master and group.
 
   void found_masters(size_t count, Format format);
   void add_standbys();
@@ -54,7 +55,7 @@ class Simulation {
   void stream_every_value();
   void use_and_empty_the_store();
 
-  // departures.cc
+  // graceful_stops.cc
   void drain_all_but_one();
   void stop_an_owner_among_mishaps();
   bool lets_go(OwnerProcess& leaver);
@@ -88,7 +89,7 @@ class Simulation {
   // backups.cc
   void take_back_elections();
   void go_on_and_back();
-  Reigns reigns() const;
+  TermSpans term_spans() const;
   void work_for(Duration span);
   Disks copy_disks(bool stops_them);
   void put_in(std::span<const Disks::value_type> disks, bool are_astray = false);

@@ -8,7 +8,7 @@
 
 namespace poolkv::client {
 
-Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
+Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> periodic_tasks)
     : segments_(handover.segments.size()),
       limits_{handover.settings.max_value_bytes, handover.pool_bytes,
               protocol::worker_budget(handover.pool_bytes)},
@@ -18,15 +18,16 @@ Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
       leases_(std::move(handover.leases)),
       parts_(segments_.size() + 1) {
   channel_.emplace(std::move(handover.socket), handover.format, std::move(handover.mailboxes),
-                   std::move(chores));
+                   std::move(periodic_tasks));
   for (size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].mapping = std::move(handover.segments[i]);
   }
 }
 
 std::shared_ptr<Attachment> Attachment::make(Handover handover,
-                                             std::shared_ptr<const EventFd> chores) {
-  std::shared_ptr<Attachment> attachment(new Attachment(std::move(handover), std::move(chores)));
+                                             std::shared_ptr<const EventFd> periodic_tasks) {
+  std::shared_ptr<Attachment> attachment(
+      new Attachment(std::move(handover), std::move(periodic_tasks)));
   attachment->self_ = attachment;
   return attachment;
 }
@@ -192,12 +193,12 @@ void Attachment::discard(const protocol::WorkerReply& late) {
   }
 }
 
-bool Attachment::do_chores() {
+bool Attachment::do_periodic_tasks() {
   for (const protocol::WorkerReply& late : channel_->take_late_replies()) {
     discard(late);
   }
   channel_->send_abandoned();
-  return channel_->has_chores();
+  return channel_->has_periodic_tasks();
 }
 
 }  // namespace poolkv::client

@@ -30,7 +30,8 @@ using Buffer = std::shared_ptr<void>;
 class alignas(64) Attachment {
  public:
   // It keeps itself alive until it is retired and unused.
-  static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const EventFd> chores);
+  static std::shared_ptr<Attachment> make(Handover handover,
+                                          std::shared_ptr<const EventFd> periodic_tasks);
 
   // Empty once retired.
   AttachmentGuard acquire() {
@@ -64,7 +65,7 @@ class alignas(64) Attachment {
   // When a restore last had to ask the owner.
   std::atomic<Time>& last_restore() { return last_restore_; }
   // Gives back what late replies brought. True if there is more to wait for.
-  bool do_chores();
+  bool do_periodic_tasks();
 
   // The insides of View and Slot.
 
@@ -97,7 +98,7 @@ class alignas(64) Attachment {
     pool::Mapping mapping;
   };
 
-  Attachment(Handover handover, std::shared_ptr<const EventFd> chores);
+  Attachment(Handover handover, std::shared_ptr<const EventFd> periodic_tasks);
 
   static SlotBuffer* buffer_of(const Slot& slot) {
     return static_cast<SlotBuffer*>(slot.pages_.get());

@@ -58,11 +58,11 @@ std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
 }
 
 Channel::Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
-                 std::shared_ptr<const EventFd> chores)
+                 std::shared_ptr<const EventFd> periodic_tasks)
     : socket_(std::move(socket)),
       format_(format),
       mailboxes_(std::move(mailboxes)),
-      chores_(std::move(chores)) {}
+      periodic_tasks_(std::move(periodic_tasks)) {}
 
 std::optional<RequestId> Channel::take_mailbox(Deadline& deadline) {
   std::optional<RequestId> id;
@@ -101,7 +101,7 @@ void Channel::leave_unread(RequestId id) {
   if (!mailboxes_.is_answered(pool::mailbox_of(id))) {
     cancelled_.push_back(id);
   }
-  chores_->signal();
+  periodic_tasks_->signal();
 }
 
 std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, Deadline& deadline) {
@@ -152,7 +152,7 @@ void Channel::abandon(SlotId slot) {
   if (!try_send(encode(WorkerRequest(protocol::Abandon{{slot}}), format_))) {
     const std::lock_guard lock(mutex_);
     abandoned_.push_back(slot);
-    chores_->signal();
+    periodic_tasks_->signal();
   }
 }
 
@@ -161,7 +161,7 @@ void Channel::abandon(std::span<const SlotId> slots) {
   abandoned_.insert(abandoned_.end(), slots.begin(), slots.end());
   send_in_batches<protocol::Abandon>(abandoned_);
   if (!abandoned_.empty()) {
-    chores_->signal();
+    periodic_tasks_->signal();
   }
 }
 
@@ -215,7 +215,7 @@ void Channel::send_abandoned() {
   send_in_batches<protocol::Abandon>(abandoned_);
 }
 
-bool Channel::has_chores() const {
+bool Channel::has_periodic_tasks() const {
   const std::lock_guard lock(mutex_);
   return !unread_mailboxes_.empty() || !abandoned_.empty();
 }

@@ -55,9 +55,9 @@ class Call {
 
 class Channel {
  public:
-  // Signals `chores` whenever it has been left something that no caller will wait for.
+  // Signals `periodic_tasks` whenever it has been left something that no caller will wait for.
   Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
-          std::shared_ptr<const EventFd> chores);
+          std::shared_ptr<const EventFd> periodic_tasks);
 
   // Fills in the request's id and deadline. If empty, the owner never saw it.
   template <class Request>
@@ -92,10 +92,10 @@ class Channel {
   // Is dropped if the socket is full. The owner then closes the links when their time is up.
   void return_links(protocol::Return links);
 
-  // The chores.
+  // The periodic tasks.
   std::vector<protocol::WorkerReply> take_late_replies();
   void send_abandoned();  // Slots and requests.
-  bool has_chores() const;
+  bool has_periodic_tasks() const;
 
   // A request that this format lacks must not be started: the owner is of an earlier release.
   Format format() const { return format_; }
@@ -120,7 +120,7 @@ class Channel {
   const Format format_;
   pool::Mailboxes mailboxes_;
   LoanInbox loans_;
-  const std::shared_ptr<const EventFd> chores_;
+  const std::shared_ptr<const EventFd> periodic_tasks_;
   std::atomic<bool> answers_soon_ = false;
   std::atomic<bool> closed_ = false;
   std::atomic<uint32_t> mailboxes_in_use_ = 0;

@@ -9,7 +9,7 @@
 namespace poolkv::client {
 namespace {
 
-constexpr Duration kChoreInterval = 5ms;
+constexpr Duration kPeriodicTaskInterval = 5ms;
 constexpr Duration kRedialInterval = 50ms;
 constexpr Duration kForever = 24h;
 
@@ -132,7 +132,8 @@ void Connection::watch(Attachment& attachment) {
       return;
     }
     const bool is_tending = tend_calls();
-    await_ready(files, attachment.do_chores() || is_tending ? kChoreInterval : kForever);
+    await_ready(files,
+                attachment.do_periodic_tasks() || is_tending ? kPeriodicTaskInterval : kForever);
   } while (files[0].revents == 0);
 }
 

@@ -56,7 +56,7 @@ Result<> await_message(const Fd& socket, Deadline& deadline) {
   return {};
 }
 
-Result<pool::Greeting> receive_greeting(const Fd& socket, Deadline& deadline) {
+Result<pool::Handshake> receive_handshake(const Fd& socket, Deadline& deadline) {
   if (Result<> ready = await_message(socket, deadline); !ready) {
     return ready.error();
   }
@@ -66,23 +66,23 @@ Result<pool::Greeting> receive_greeting(const Fd& socket, Deadline& deadline) {
     return errno_error("the owner hung up before it let this worker in");
   }
   const uint32_t version = decode_first<uint32_t>(*message).value_or(0);
-  const std::optional<pool::Greeting> greeting = decode<pool::Greeting>(*message);
-  if (version != pool::kLayoutVersion || !greeting) {
+  const std::optional<pool::Handshake> handshake = decode<pool::Handshake>(*message);
+  if (version != pool::kLayoutVersion || !handshake) {
     return Error{ErrorCode::kSystem, "the owner's shared memory has layout version " +
                                          std::to_string(version) + ", and this client's has " +
                                          std::to_string(pool::kLayoutVersion) +
                                          "; install the same release of poolkv for both"};
   }
-  if (!greeting->refusal.empty()) {
-    return Error{ErrorCode::kSystem, "the owner refused this worker: " + greeting->refusal};
+  if (!handshake->refusal.empty()) {
+    return Error{ErrorCode::kSystem, "the owner refused this worker: " + handshake->refusal};
   }
-  return *greeting;
+  return *handshake;
 }
 
 // The offsets are exact, and the times catch what /proc does not show.
-Result<> check_same_clock(const pool::Greeting& greeting, Time dialled_at) {
-  if (greeting.clock_offset != pool::clock_offset() || greeting.sent_at < dialled_at ||
-      greeting.sent_at > Clock::now()) {
+Result<> check_same_clock(const pool::Handshake& handshake, Time dialled_at) {
+  if (handshake.clock_offset != pool::clock_offset() || handshake.sent_at < dialled_at ||
+      handshake.sent_at > Clock::now()) {
     return Error{ErrorCode::kSystem,
                  "this process's boot-time clock is not its owner's, so it could not tell when a "
                  "serving lease ends; run both in one time namespace"};
@@ -164,39 +164,39 @@ Result<> agree_on_format(Handover& handover) {
   return {};
 }
 
-Handover assemble(Fd socket, const pool::Greeting& greeting, std::vector<Mapping> mappings) {
-  const uint32_t slots = pool::slot_limit(greeting.pool_bytes);
-  auto annex = take_annex(mappings, greeting.pool_bytes);
+Handover assemble(Fd socket, const pool::Handshake& handshake, std::vector<Mapping> mappings) {
+  const uint32_t slots = pool::slot_limit(handshake.pool_bytes);
+  auto annex = take_annex(mappings, handshake.pool_bytes);
   Handover handover{std::move(socket),
-                    greeting.pool_bytes,
-                    greeting.settings,
+                    handshake.pool_bytes,
+                    handshake.settings,
                     pool::Index(std::move(mappings[0]), slots),
                     pool::LeaseTable(std::move(mappings[1]), slots),
-                    pool::Mailboxes(std::move(mappings[2]), greeting.spin),
+                    pool::Mailboxes(std::move(mappings[2]), handshake.spin),
                     {std::move_iterator(mappings.begin() + kFilesBeforeSegments),
                      std::move_iterator(mappings.end())},
                     std::move(annex)};
   const uint32_t likely_slots =
-      std::min(greeting.pool_bytes / kSmallBlockBytes, kMostSlotsPopulated);
-  handover.index.populate(greeting.settings.shards, likely_slots);
+      std::min(handshake.pool_bytes / kSmallBlockBytes, kMostSlotsPopulated);
+  handover.index.populate(handshake.settings.shards, likely_slots);
   handover.leases.populate(likely_slots);
   return handover;
 }
 
 // Takes the socket only if it has received all the files.
 Result<Handover> receive_handover(Fd& socket, Time dialled_at, Deadline& deadline) {
-  const Result<pool::Greeting> greeting = receive_greeting(socket, deadline);
-  if (!greeting) {
-    return greeting.error();
+  const Result<pool::Handshake> handshake = receive_handshake(socket, deadline);
+  if (!handshake) {
+    return handshake.error();
   }
-  if (const Result<> same = check_same_clock(*greeting, dialled_at); !same) {
+  if (const Result<> same = check_same_clock(*handshake, dialled_at); !same) {
     return same.error();
   }
-  Result<std::vector<Mapping>> mappings = receive_mappings(socket, greeting->pool_bytes, deadline);
+  Result<std::vector<Mapping>> mappings = receive_mappings(socket, handshake->pool_bytes, deadline);
   if (!mappings) {
     return mappings.error();
   }
-  Handover handover = assemble(std::move(socket), *greeting, *std::move(mappings));
+  Handover handover = assemble(std::move(socket), *handshake, *std::move(mappings));
   if (const Result<> agreed = agree_on_format(handover); !agreed) {
     return agreed.error();
   }

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <thread>
 
-#include "client/attach/lone_mapping.h"
+#include "client/attach/guarded_mapping.h"
 #include "client/errors.h"
 #include "client/threads.h"
 
@@ -61,7 +61,7 @@ SlotBuffer::SlotBuffer() {
 }
 
 SlotBuffer::~SlotBuffer() {
-  unmap_alone(mapping_);
+  unmap_guarded(mapping_);
   --buffers_of_this_process;
   if (is_in_pool()) {
     owner_->channel().abandon(*room_);
@@ -69,7 +69,7 @@ SlotBuffer::~SlotBuffer() {
 }
 
 Result<> SlotBuffer::map_fresh_pages(size_t bytes) {
-  const Result<MutableByteSpan> mapping = map_fresh_pages_alone(bytes);
+  const Result<MutableByteSpan> mapping = map_fresh_pages_guarded(bytes);
   if (!mapping) {
     return mapping.error();
   }
@@ -81,7 +81,7 @@ Result<> SlotBuffer::map_room(const Slot& slot) {
   Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slot);
   const ByteSpan room = Attachment::room_of(slot);
   const Result<MappedParts> mapped =
-      owner ? map_again_alone({&room, 1}, pool::Access::kReadWrite) : owner.error();
+      owner ? map_again_guarded({&room, 1}, pool::Access::kReadWrite) : owner.error();
   if (!mapped) {
     return mapped.error();
   }
@@ -94,7 +94,7 @@ Result<> SlotBuffer::map_room(const Slot& slot) {
 }
 
 void SlotBuffer::unmap_room() {
-  unmap_alone(std::exchange(mapping_, {}));
+  unmap_guarded(std::exchange(mapping_, {}));
   owner_.reset();
 }
 

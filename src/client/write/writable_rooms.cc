@@ -38,7 +38,7 @@ bool WritableRooms::add(const Slot& slot) {
 }
 
 Result<> WritableRooms::map() {
-  Result<MappedParts> mapped = map_again_alone(runs_, pool::Access::kReadWrite);
+  Result<MappedParts> mapped = map_again_guarded(runs_, pool::Access::kReadWrite);
   if (!mapped) {
     return mapped.error();
   }

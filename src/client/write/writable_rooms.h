@@ -2,7 +2,7 @@
 
 #include <poolkv/lease.h>
 
-#include "client/attach/lone_mapping.h"
+#include "client/attach/guarded_mapping.h"
 
 namespace poolkv::client {
 
@@ -14,7 +14,7 @@ class WritableRooms {
  public:
   WritableRooms() = default;
   WritableRooms(const WritableRooms&) = delete;
-  ~WritableRooms() { unmap_alone(mapped_.mapping); }
+  ~WritableRooms() { unmap_guarded(mapped_.mapping); }
 
   // False if that would make too many runs.
   bool add(const Slot& slot);

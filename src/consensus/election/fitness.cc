@@ -48,9 +48,9 @@ void Fitness::on_relieved(Time now) {
   held_down_until_ = now + hold_down_;
 }
 
-void Fitness::on_failed_as_heir(Time now) {
+void Fitness::on_failed_as_transfer_target(Time now) {
   on_relieved(now);
-  failed_as_heir_until_ = held_down_until_;
+  failed_as_transfer_target_until_ = held_down_until_;
 }
 
 void Fitness::on_catching_up(Time now) {

@@ -16,7 +16,7 @@ class Fitness {
   // It has lost a group, or handed it over, because it could not serve it.
   void on_relieved(Time now);
   // It was handed a group, and another master came to lead that. It is held down for this too.
-  void on_failed_as_heir(Time now);
+  void on_failed_as_transfer_target(Time now);
   // A snapshot is coming in, for any group. Lookups would have to share it with that work.
   void on_catching_up(Time now);
 
@@ -33,7 +33,7 @@ class Fitness {
   // Whether it has not been kept waiting for some seconds. A few lucky ticks pay off a small debt.
   bool gets_its_cores(Time now) const { return now >= gets_its_cores_from_; }
   // Whether a handover to it would probably depose a leader for nothing.
-  bool failed_as_heir(Time now) const { return now < failed_as_heir_until_; }
+  bool failed_as_transfer_target(Time now) const { return now < failed_as_transfer_target_until_; }
 
  private:
   Duration cpu_time_{};
@@ -44,7 +44,7 @@ class Fitness {
   Time starved_lately_until_;
   Duration hold_down_{};
   Time held_down_until_;
-  Time failed_as_heir_until_;
+  Time failed_as_transfer_target_until_;
   Time catching_up_until_;
 };
 

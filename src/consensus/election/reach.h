@@ -25,7 +25,7 @@ constexpr bool is_poor_reach(uint64_t reach, uint64_t best) {
   return best > 0 && 4 * reach <= 3 * best;
 }
 
-// An heir needs clearly more than that, or a group could go back and forth.
+// A transfer target needs clearly more than that, or a group could go back and forth.
 constexpr bool is_good_reach(uint64_t reach, uint64_t best) {
   return 10 * reach >= 9 * best;
 }

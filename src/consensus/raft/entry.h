@@ -45,7 +45,7 @@ enum class Role : uint8_t { kVoter = 0, kNone = 1, kLearner = 3 };
 struct MemberChange {
   Role role{};
   MasterId master{};
-  uint64_t stamp = 0;  // Random. See base/lineage.h.
+  uint64_t change_id = 0;  // Random. See consensus/recovery/membership_history.h.
 };
 
 inline bool contains(const std::vector<MasterId>& masters, MasterId master) {

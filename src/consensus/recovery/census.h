@@ -5,9 +5,9 @@
 #include <functional>
 #include <map>
 
-#include "base/chronicle.h"
-#include "base/lineage.h"
 #include "consensus/raft/entry.h"
+#include "consensus/recovery/commit_history.h"
+#include "consensus/recovery/membership_history.h"
 
 namespace poolkv::consensus {
 
@@ -16,14 +16,14 @@ struct LogSummary {
   Term term{};
   EntryId last;
   EntryId applied;
-  std::vector<MasterId> voters;        // As far as it has applied.
-  std::vector<MasterId> next_voters;   // Once it has applied the rest.
-  bool can_campaign = false;           // It is one of `voters`.
-  bool is_intact = false;              // False if it has no state, or one from before a reset.
-  Lineage lineage;                     // Of the whole log.
-  Reign reign;                         // The newest in the whole log, if that is intact.
-  bool is_outdated = false;            // Its lineage lacks a stamp which some witness knows.
-  bool is_behind = false;              // It lacks an entry that an owner has seen committed.
+  std::vector<MasterId> voters;          // As far as it has applied.
+  std::vector<MasterId> next_voters;     // Once it has applied the rest.
+  bool can_campaign = false;             // It is one of `voters`.
+  bool is_intact = false;                // False if it has no state, or one from before a reset.
+  MembershipHistory membership_history;  // Of the whole log.
+  TermSpan term_span;                    // The newest in the whole log, if that is intact.
+  bool is_outdated = false;  // Its membership history lacks a change id which some witness knows.
+  bool is_behind = false;    // It lacks an entry that an owner has seen committed.
   std::vector<MasterId> voters_ahead;  // Unused. Only release 0.1 fills it.
 };
 
@@ -33,7 +33,7 @@ struct Census {
   // The highest term, and the best log that could be elected.
   Term term{};
   EntryId last;
-  Lineage lineage;
+  MembershipHistory membership_history;
   std::vector<MasterId> voters;  // Those of the best log. Empty if no master knows of any.
   std::vector<MasterId> next_voters;
   // The voters that have not answered, and are not gone. Each could change the verdict.

@@ -4,9 +4,9 @@
 
 namespace poolkv::consensus {
 
-bool has_seen_beyond(const std::vector<Sighting>& sightings, EntryId best) {
-  return std::ranges::any_of(sightings, [&](const Sighting& seen) {
-    return EntryId{seen.reign.term, seen.reign.last} > best;
+bool has_seen_beyond(const std::vector<ObservedCommit>& observed_commits, EntryId best) {
+  return std::ranges::any_of(observed_commits, [&](const ObservedCommit& seen) {
+    return EntryId{seen.term_span.term, seen.term_span.last} > best;
   });
 }
 

@@ -17,8 +17,8 @@
 #include <span>
 #include <string>
 
-#include "base/chronicle.h"
 #include "consensus/raft/entry.h"
+#include "consensus/recovery/commit_history.h"
 
 namespace poolkv::consensus {
 
@@ -29,7 +29,7 @@ struct Attendance {
   std::vector<std::string> silent;  // Missing too, but they were so before the restart.
 };
 
-bool has_seen_beyond(const std::vector<Sighting>& sightings, EntryId best);
+bool has_seen_beyond(const std::vector<ObservedCommit>& observed_commits, EntryId best);
 
 // The clauses that all of a master's groups share.
 class RollCall {

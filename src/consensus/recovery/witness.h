@@ -6,30 +6,30 @@
 #include <map>
 #include <optional>
 
-#include "base/chronicle.h"
 #include "consensus/raft/entry.h"
+#include "consensus/recovery/commit_history.h"
 
 namespace poolkv::consensus {
 
 // What a replica has applied.
 struct Past {
   EntryId applied;
-  Reign reign;          // The newest.
+  TermSpan term_span;   // The newest.
   uint64_t branch = 0;  // It changes when another history takes this one's place.
 };
 
 class Witness {
  public:
-  bool accepts(const Lineage& lineage) const;
+  bool accepts(const MembershipHistory& membership_history) const;
   // Both it and this disk have committed changes that the other lacks, and the owners know its.
-  bool is_supplanted_by(const Lineage& lineage) const;
+  bool is_supplanted_by(const MembershipHistory& membership_history) const;
 
   // The history on this master's own disk, or on another's, and how far that one has applied it.
-  void remember(const Lineage& lineage, LogIndex applied);
-  void hear(const Lineage& lineage, LogIndex applied);
+  void remember(const MembershipHistory& membership_history, LogIndex applied);
+  void hear(const MembershipHistory& membership_history, LogIndex applied);
   // Replaces what the owners have said before.
-  void take_owners_word(std::vector<Sighting> sightings);
-  const std::vector<Sighting>& owners_word() const { return owners_; }
+  void take_owners_word(std::vector<ObservedCommit> observed_commits);
+  const std::vector<ObservedCommit>& owners_word() const { return owners_; }
   // Of those that the owners have heard. One so far beyond `own` that it could pass for a reset's
   // does not count.
   Term highest_term_near(Term own) const;
@@ -41,13 +41,13 @@ class Witness {
   void meet(MasterId master) { pasts_.erase(master); }
 
  private:
-  bool satisfies_owners(const Lineage& lineage) const;
+  bool satisfies_owners(const MembershipHistory& membership_history) const;
 
-  Stamp own_;
-  Lineage own_in_;
-  Stamp heard_;
-  Lineage heard_in_;
-  std::vector<Sighting> owners_;
+  ChangeId own_;
+  MembershipHistory own_in_;
+  ChangeId heard_;
+  MembershipHistory heard_in_;
+  std::vector<ObservedCommit> owners_;
   std::map<MasterId, Past> pasts_;
 };
 

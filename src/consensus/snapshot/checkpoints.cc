@@ -12,7 +12,7 @@ void Checkpoints::save_farewell(GroupId group, const LogSummary& farewell) {
                               .last = farewell.last,
                               .membership = {.voters = farewell.voters},
                               .is_farewell = true,
-                              .lineage = farewell.lineage};
+                              .membership_history = farewell.membership_history};
   add({.group = group, .snapshot = with_header(header, context_.log.format(), nullptr)});
 }
 

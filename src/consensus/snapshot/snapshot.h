@@ -13,9 +13,9 @@ struct SnapshotHeader {
   EntryId last;
   Membership membership;
   bool is_farewell = false;  // The replica was dismissed, and only this header is left of it.
-  Lineage lineage;
+  MembershipHistory membership_history;
   uint64_t branch = 0;  // See LogRecord. It means nothing on another disk.
-  Chronicle chronicle;
+  CommitHistory commit_history;
 };
 
 // `state` is null if there is none. No chunk of it may have a later format than the header.

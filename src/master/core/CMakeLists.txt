@@ -4,7 +4,7 @@ add_library(poolkv_master_core STATIC
   membership/fleet_state.cc
   membership/heirs.cc
   membership/bootstrap.cc
-  membership/bulletin.cc
+  membership/relayed_roster.cc
   membership/node_formats.cc
   shard_leader/drain_line.cc
   shard_leader/grants.cc
@@ -24,7 +24,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/repairer.cc
   membership/order_checks.cc
   membership/owner_links.cc
-  retention/memory_market.cc
+  retention/retention_solver.cc
   retention/retention_planner.cc
   retention/reuse_evidence.cc
   membership/root.cc

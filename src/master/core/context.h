@@ -32,7 +32,9 @@ struct Context {
   EventFeed events;
   Signal needs_round;  // Some shard's leader has work that should not wait.
 
-  void announce(GroupId group, Term term) { owners.announce({group, term, groups.lineage(group)}); }
+  void announce(GroupId group, Term term) {
+    owners.announce({group, term, groups.membership_history(group)});
+  }
   protocol::FormatStatus format_status() const {
     return formats.status(groups.format(), fleet.facts(), owners);
   }

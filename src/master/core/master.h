@@ -69,13 +69,13 @@ class Master : public consensus::Application {
   Absences absences_in(const protocol::MasterStatus& own,
                        const consensus::Stoppage& stoppage) const;
   void answer_status_requests(Time now);
-  void pass_on_sightings();
-  bool bears_out(const std::vector<Sighting>& by_group) const;
+  void pass_on_observed_commits();
+  bool bears_out(const std::vector<ObservedCommit>& by_group) const;
   Time next_round() const;
   void make_round(Time now);
-  protocol::Affiliation affiliation_for(const protocol::CheckIn& check_in) const;
+  protocol::CheckInReply check_in_reply_for(const protocol::CheckIn& check_in) const;
   void take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now);
-  std::vector<protocol::Standing> standings(const std::vector<Sighting>& by_group) const;
+  std::vector<protocol::Standing> standings(const std::vector<ObservedCommit>& by_group) const;
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   std::vector<std::string> claimants(Time now) const;

@@ -26,7 +26,7 @@ void Shard::stand_in_for_writer(Time now) {
     return;
   }
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
-  if (!lock || writer_.take_turn(ShardWriter::Chores::kLeave, now)) {
+  if (!lock || writer_.take_turn(ShardWriter::PeriodicTasks::kLeave, now)) {
     call_writer();
   }
 }
@@ -38,7 +38,7 @@ void Shard::empty_lanes() {
 void Shard::take_turn(Time now) {
   is_called_ = false;
   const std::lock_guard lock(turn_mutex_);
-  if (writer_.take_turn(ShardWriter::Chores::kIfDue, now) || !backlog_.empty()) {
+  if (writer_.take_turn(ShardWriter::PeriodicTasks::kIfDue, now) || !backlog_.empty()) {
     call_writer();
   }
 }
@@ -73,7 +73,7 @@ void Shard::ask_for_report() {
 
 void Shard::clear() {
   follow();
-  seated({});
+  on_voter_view({});
   ShardState empty;
   replace_state(empty);
 }
@@ -86,11 +86,13 @@ void Shard::truncated(LogIndex index) {
   backlog_.add_note(Backlog::Truncated{index});
 }
 
-void Shard::seated(const consensus::Seat& seat) {
-  if (std::exchange(lineage_, seat.lineage) != seat.lineage && tenure_) {
+void Shard::on_voter_view(const consensus::VoterView& voter_view) {
+  if (std::exchange(membership_history_, voter_view.membership_history) !=
+          voter_view.membership_history &&
+      tenure_) {
     context_.announce(id_, tenure_->term());
   }
-  backlog_.add_note(seat);
+  backlog_.add_note(voter_view);
 }
 
 void Shard::apply(LogIndex index, ByteSpan entry, Time now) {

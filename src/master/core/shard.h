@@ -41,7 +41,7 @@ class Shard : public consensus::StateMachine {
 
   std::optional<Term> leading_term() const;
   void poll(Round& round, Time now);
-  // Gives the writer a turn for its chores, and for what was not worth waking it.
+  // Gives the writer a turn for its periodic tasks, and for what was not worth waking it.
   void tick();
   // Only while it leads. It is a moment old, unless it has been asked for and has come.
   std::shared_ptr<const ShardReport> report() const { return writer_.report(); }
@@ -53,7 +53,7 @@ class Shard : public consensus::StateMachine {
 
   void appended(LogIndex index, ByteSpan entry) override;
   void truncated(LogIndex index) override;
-  void seated(const consensus::Seat& seat) override;
+  void on_voter_view(const consensus::VoterView& voter_view) override;
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   std::optional<LogIndex> first_unfinished() const override { return backlog_.first_unfinished(); }
   void finish_applying() override;
@@ -80,7 +80,7 @@ class Shard : public consensus::StateMachine {
 
   // The consensus thread's own.
   std::shared_ptr<Tenure> tenure_;
-  Lineage lineage_;
+  MembershipHistory membership_history_;
   uint64_t reports_asked_ = 0;
   Ticker reminders_{1ms};  // Of a writer that waits.
 

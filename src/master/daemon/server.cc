@@ -67,8 +67,8 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
   node_.start(master_, Clock::now());
   set_masters(listed_);
   tell_master_formats();
-  reception_.emplace(name_, node_.format(), endpoints.credentials, std::move(endpoints.listening),
-                     std::bind_front(&Server::place, this));
+  acceptor_.emplace(name_, node_.format(), endpoints.credentials, std::move(endpoints.listening),
+                    std::bind_front(&Server::place, this));
 }
 
 void Server::refuse_older_programs() {
@@ -77,7 +77,7 @@ void Server::refuse_older_programs() {
   }
   spdlog::info("the fleet's format is {}; older programs are refused", raw(required_format_));
   links_.require_format(required_format_);
-  reception_->require_format(required_format_);
+  acceptor_->require_format(required_format_);
   for (LinkThread& thread : link_threads_) {
     thread.require_format(required_format_);
   }

@@ -6,9 +6,9 @@
 #include "consensus/node.h"
 #include "consensus/storage/file_disk.h"
 #include "master/core/master.h"
+#include "master/daemon/acceptor.h"
 #include "master/daemon/cluster_id.h"
 #include "master/daemon/link_thread.h"
-#include "master/daemon/reception.h"
 #include "master/daemon/writer_thread.h"
 
 namespace poolkv::master {
@@ -31,7 +31,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   }
 
  private:
-  net::Links& place(const net::Peer& peer);  // On the reception's thread.
+  net::Links& place(const net::Peer& peer);  // On the acceptor's thread.
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
@@ -86,7 +86,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   std::deque<WriterThread> writers_;
   std::deque<LinkThread> link_threads_;
   const size_t links_per_thread_;  // Before another thread is brought in.
-  std::optional<Reception> reception_;
+  std::optional<Acceptor> acceptor_;
 };
 
 }  // namespace poolkv::master

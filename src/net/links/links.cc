@@ -32,7 +32,7 @@ void LinkEvents::on_trouble(const Peer& peer, const std::string& reason) {
               peer.name.empty() ? "" : " at ", peer.address, reason);
 }
 
-Links::Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events)
+Links::Links(EventLoop& loop, Handshake self, Credentials credentials, LinkEvents& events)
     : loop_(loop),
       self_(std::move(self)),
       oldest_(self_.formats.oldest),
@@ -142,12 +142,12 @@ LinkId Links::add(Fd socket, Peer peer, bool greets_first) {
       std::make_shared<Link>(Stream(std::move(socket), peer.side, credentials_), peer.side);
   insert(id, {link, std::move(peer), greets_first});
   if (greets_first) {
-    link->send(encode_greeting(greeting()));
+    link->send(encode_handshake(handshake()));
   }
   return id;
 }
 
-Greeting Links::greeting() const {
+Handshake Links::handshake() const {
   return {self_.role, self_.name, {oldest_, self_.formats.newest}};
 }
 
@@ -177,7 +177,7 @@ void Links::adopt(LinkId id, Entry entry) {
   if (entries_.size() > kMaxLinks) {
     remove(id, trouble("there are too many links"));
   } else {
-    on_events(id, EPOLLIN);  // Frames may have come with the greeting.
+    on_events(id, EPOLLIN);  // Frames may have come with the handshake.
   }
 }
 
@@ -201,7 +201,7 @@ void Links::on_events(LinkId id, uint32_t epoll_events) {
 
 Result<> Links::deliver(LinkId id, Entry& entry) {
   while (entry.moving_to == nullptr) {
-    const auto frame = entry.link->next_frame(entry.up ? kMaxFrameBytes : kMaxGreetingBytes);
+    const auto frame = entry.link->next_frame(entry.up ? kMaxFrameBytes : kMaxHandshakeBytes);
     if (!frame) {
       return frame.error();
     }
@@ -215,7 +215,7 @@ Result<> Links::deliver(LinkId id, Entry& entry) {
         return greeted;
       }
     } else if (const Format format = entry.peer.format; format < oldest_) {
-      return agree_on_format(greeting().formats, {format, format}).error();
+      return agree_on_format(handshake().formats, {format, format}).error();
     } else if (!payload.empty() && !events_.on_frame(id, payload)) {
       return trouble("it sent a message that makes no sense, or that it has no right to send");
     }
@@ -224,18 +224,18 @@ Result<> Links::deliver(LinkId id, Entry& entry) {
 }
 
 Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
-  const Result<Greeting> theirs = decode_greeting(payload);
+  const Result<Handshake> theirs = decode_handshake(payload);
   if (!theirs) {
     return theirs.error();
   }
-  Greeting ours = greeting();
+  Handshake ours = handshake();
   const Result<Format> format = agree_on_format(ours.formats, theirs->formats);
   const bool is_old_release =
       format && theirs->offers_only_format_10() && !ours.offers_only_format_10();
   // One that is refused is answered too, so that it can tell why.
   if (!entry.was_greeted) {
     ours.formats = is_old_release ? theirs->formats : ours.formats;
-    entry.link->send(encode_greeting(ours));
+    entry.link->send(encode_handshake(ours));
   } else if (is_old_release) {
     to_hear_first_.insert(entry.peer.address);
     return trouble("it takes no later greeting than its own");

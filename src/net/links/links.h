@@ -10,7 +10,7 @@
 #include "base/ids.h"
 #include "net/io/dialer.h"
 #include "net/io/listener.h"
-#include "net/links/greeting.h"
+#include "net/links/handshake.h"
 #include "net/links/link.h"
 
 namespace poolkv::net {
@@ -46,7 +46,7 @@ class LinkEvents {
 // silent for some seconds, or when what it is given leaves too slowly.
 class Links {
  public:
-  Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events);
+  Links(EventLoop& loop, Handshake self, Credentials credentials, LinkEvents& events);
   ~Links();
 
   // Admits the links that come to `socket`, which is from `listen_on`.
@@ -87,7 +87,7 @@ class Links {
   void on_events(LinkId id, uint32_t epoll_events);
   Result<> deliver(LinkId id, Entry& entry);
   Result<> greet(LinkId id, Entry& entry, ByteSpan payload);
-  Greeting greeting() const;
+  Handshake handshake() const;
   Result<> check_address(const Peer& peer) const;
   void tick();
   void remove(LinkId id, const Error& reason);
@@ -95,7 +95,7 @@ class Links {
   std::shared_ptr<Link> find(LinkId id);
 
   EventLoop& loop_;
-  const Greeting self_;
+  const Handshake self_;
   std::atomic<Format> oldest_;
   const Credentials credentials_;
   LinkEvents& events_;

@@ -6,11 +6,11 @@ add_library(poolkv_owner_core STATIC
   copies/evictor.cc
   copies/inheritance.cc
   integrity/audit_plan.cc
-  integrity/auditor.cc
-  integrity/disowns.cc
+  integrity/revalidator.cc
+  integrity/lost_copy_reports.cc
   integrity/scrubber.cc
   integrity/verifier.cc
-  masters/allegiance.cc
+  masters/fleet_selector.cc
   masters/hedge_policy.cc
   masters/master_links.cc
   masters/suspect_disks.cc
@@ -35,7 +35,7 @@ add_library(poolkv_owner_core STATIC
   reclaim/claims.cc
   reclaim/reclaimer.cc
   reclaim/restart.cc
-  repair/departure.cc
+  repair/graceful_stop.cc
   repair/repairs.cc
   write/deletes.cc
   write/existing_values.cc

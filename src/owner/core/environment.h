@@ -56,7 +56,7 @@ class Host {
   virtual void on_fenced() = 0;
   // Another fleet has taken the place of this one. The core serves nothing any more, and the
   // process should start afresh, in that fleet.
-  virtual void on_fleet_replaced(const protocol::Affiliation& successor) = 0;
+  virtual void on_fleet_replaced(const protocol::CheckInReply& successor) = 0;
 };
 
 // Everything outside the core. The daemon gives it the real ones, and the simulator its own.

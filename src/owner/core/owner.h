@@ -8,7 +8,7 @@
 #include "owner/core/read/sender.h"
 #include "owner/core/reclaim/reclaimer.h"
 #include "owner/core/reclaim/restart.h"
-#include "owner/core/repair/departure.h"
+#include "owner/core/repair/graceful_stop.h"
 #include "owner/core/repair/repairs.h"
 #include "owner/core/write/deletes.h"
 #include "owner/core/write/puts.h"
@@ -22,7 +22,7 @@ namespace poolkv::owner {
 // which saves a wake-up for each event.
 class Owner {
  public:
-  Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Allegiance allegiance,
+  Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, FleetSelector fleet_selector,
         Environment environment, uint64_t seed);
   ~Owner() { context_.table.close(); }
 
@@ -53,7 +53,7 @@ class Owner {
   void leave();
   // Whether it can now stop without losing a value. If so, it must.
   bool try_to_go(bool is_overdue, Time now);
-  const Departure& departure() const { return departure_; }
+  const GracefulStop& graceful_stop() const { return graceful_stop_; }
 
   // Whether the pool would outlive this process now.
   void set_pool_kept(bool is_kept) { fleet_.set_pool_kept(is_kept); }
@@ -74,7 +74,7 @@ class Owner {
   // Whether some worker's read waits for a master's answer.
   bool awaits_lookup() const { return lookups_.is_awaited(); }
   protocol::OwnerReport report(Time now) const;
-  const Allegiance& allegiance() const { return links_.allegiance(); }
+  const FleetSelector& fleet_selector() const { return links_.fleet_selector(); }
   const DirectCounts& direct_counts() const { return context_.direct_counts; }
   const Copies& copies() const { return copies_; }
   const Fleet& fleet() const { return fleet_; }
@@ -86,7 +86,7 @@ class Owner {
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
   void on_probe(const protocol::Probe& probe);
-  void do_chores();
+  void do_periodic_tasks();
   void send_heartbeat();
 
   // Each part uses only those above it.
@@ -101,30 +101,31 @@ class Owner {
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, fleet_, copies_};
-  Auditor auditor_{context_, links_, copies_, lookups_};
+  Revalidator revalidator_{context_, links_, copies_, lookups_};
   ShardWrites writes_{context_, links_};
-  Disowns disowns_{context_, copies_, lookups_, writes_};
-  Scrubber scrubber_{context_, copies_, disowns_};
-  Verifier verifier_{context_, fleet_, copies_, disowns_, scrubber_};
-  Departure departure_{context_, fleet_, copies_, verifier_};
+  LostCopyReports lost_copy_reports_{context_, copies_, lookups_, writes_};
+  Scrubber scrubber_{context_, copies_, lost_copy_reports_};
+  Verifier verifier_{context_, fleet_, copies_, lost_copy_reports_, scrubber_};
+  GracefulStop graceful_stop_{context_, fleet_, copies_, verifier_};
   Reclaimer reclaimer_{context_, links_, fleet_, copies_, scrubber_, inheritance_.take_kept()};
   Restart restart_{context_, fleet_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
-  Sender sender_{context_, copies_, lookups_, disowns_};
+  Sender sender_{context_, copies_, lookups_, lost_copy_reports_};
   Lender lender_{context_, fleet_};
-  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, revalidator_};
   ExistingValues existing_{context_, copies_, lookups_, verifier_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_,   copies_, allocations_,
                              credit_,  twins_, existing_, writes_};
-  Puts puts_{context_,      fleet_,  placer_, copies_, existing_,
-             reservations_, credit_, writes_, auditor_};
+  Puts puts_{context_,      fleet_,  placer_, copies_,     existing_,
+             reservations_, credit_, writes_, revalidator_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
-  Repairs repairs_{context_, links_,    fleet_,   copies_,  fetcher_,
-                   writes_,  replicas_, auditor_, disowns_, scrubber_};
+  Repairs repairs_{context_,           links_,   fleet_,    copies_,
+                   fetcher_,           writes_,  replicas_, revalidator_,
+                   lost_copy_reports_, scrubber_};
 
-  Ticker chores_{25ms};
+  Ticker periodic_tasks_{25ms};
   Ticker renewals_{protocol::kRenewalInterval};
 };
 

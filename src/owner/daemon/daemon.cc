@@ -12,7 +12,7 @@
 namespace poolkv::owner {
 namespace {
 
-constexpr Duration kChoreInterval = 100ms;
+constexpr Duration kPeriodicTaskInterval = 100ms;
 constexpr Duration kUsualTimeToChooseFleet = 3s;
 constexpr Duration kReminderInterval = 1min;
 
@@ -44,7 +44,7 @@ Daemon::Daemon(const Options& options, Parts parts)
            .congestion_control = options.congestion_control,
            .spin = options.daemon.spin})),
       core_(parts_.identity, {entropy(), entropy()},
-            Allegiance({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet),
+            FleetSelector({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet),
             parts_.kept->environment(*this, *transport_), entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
@@ -100,7 +100,7 @@ Daemon::Ending Daemon::run() {
   const service::StopSignals interrupts(loop_, [this] { on_stop_signal(0s); }, {SIGINT});
   const service::StopSignals restarts(loop_, [this] { on_restart_signal(); }, {kRestartSignal});
   tend_pool();
-  const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
+  const net::Timer periodic_tasks(loop_, kPeriodicTaskInterval, [this] { do_periodic_tasks(); });
   dial(parts_.inherited_fleet.masters);
   next_word_on_fleet_ = Clock::now() + kUsualTimeToChooseFleet;
   loop_.after_each_round([this] {
@@ -127,7 +127,7 @@ void Daemon::collect(service::Metrics& metrics) {
   PullCounts pulls = pulls_;
   const DirectCounts direct = core_.direct_counts();
   const MasterTraffic traffic = core_.links().traffic();
-  const size_t foreign_masters = core_.allegiance().foreign_links().size();
+  const size_t foreign_masters = core_.fleet_selector().foreign_links().size();
   const protocol::Member* self = core_.fleet().find(report.incarnation);
   const bool is_pool_known = self != nullptr && self->pool->last_id != protocol::PoolId{};
   lock.unlock();
@@ -151,7 +151,7 @@ void Daemon::on_stop_signal(Duration delay) {
     exit_and_keep_pool();
   } else if (is_second) {
     size_t last_copies = 0;
-    tell([&](Time) { last_copies = core_.departure().last_copies(); });
+    tell([&](Time) { last_copies = core_.graceful_stop().last_copies(); });
     spdlog::warn("stopping at once, with what may be the last copies of {} values", last_copies);
     loop_.stop();
   } else if (delay > 0s && !leave_by_) {
@@ -221,7 +221,7 @@ void Daemon::begin_drain() {
 
 void Daemon::report_foreign_masters() {
   std::vector<LinkId> foreign;
-  tell([&](Time) { foreign = core_.allegiance().foreign_links(); });
+  tell([&](Time) { foreign = core_.fleet_selector().foreign_links(); });
   for (const LinkId link : foreign) {
     if (const auto master = unreported_masters_.extract(link)) {
       spdlog::error("{} is of another fleet, and is ignored; stop it, or start it on an empty disk",
@@ -232,7 +232,7 @@ void Daemon::report_foreign_masters() {
 
 void Daemon::report_lack_of_fleet() {
   bool has_chosen = false;
-  tell([&](Time) { has_chosen = core_.allegiance().has_chosen(); });
+  tell([&](Time) { has_chosen = core_.fleet_selector().has_chosen(); });
   if (!has_chosen && Clock::now() >= next_word_on_fleet_) {
     next_word_on_fleet_ = Clock::now() + kReminderInterval;
     spdlog::warn(
@@ -275,7 +275,7 @@ void Daemon::give_up_former_addresses() {
   bool has_found_root = false;
   tell([&](Time) {
     has_found_root =
-        core_.allegiance().has_found_root() && core_.allegiance().masters() == masters_;
+        core_.fleet_selector().has_found_root() && core_.fleet_selector().masters() == masters_;
   });
   if (has_found_root) {
     former_addresses_.clear();
@@ -289,8 +289,8 @@ void Daemon::look_for_lost_masters() {
   bool has_found_root = false;
   bool is_orphaned = false;
   tell([&](Time now) {
-    has_found_root = core_.allegiance().has_found_root();
-    is_orphaned = core_.allegiance().is_orphaned(now);
+    has_found_root = core_.fleet_selector().has_found_root();
+    is_orphaned = core_.fleet_selector().is_orphaned(now);
   });
   if ((has_found_root && !is_orphaned) || !searches_.due(Clock::now())) {
     return;
@@ -319,8 +319,8 @@ void Daemon::look_for_lost_masters() {
   }
 }
 
-void Daemon::do_chores() {
-  last_chores_ = Clock::now();
+void Daemon::do_periodic_tasks() {
+  last_periodic_tasks_ = Clock::now();
   tend_pool();
   if (!former_addresses_.empty()) {
     give_up_former_addresses();
@@ -359,9 +359,9 @@ void Daemon::stop_when_drained() {
   std::unique_lock lock(mutex_);
   const Time now = Clock::now();
   const bool goes = core_.try_to_go(now >= *leave_by_, now);
-  const bool is_drained = core_.departure().is_drained();
+  const bool is_drained = core_.graceful_stop().is_drained();
   const bool complains = !goes && now > *leave_by_ + 1s && complaints_.due(now);
-  const size_t last_copies = complains ? core_.departure().last_copies() : 0;
+  const size_t last_copies = complains ? core_.graceful_stop().last_copies() : 0;
   const bool has_unreclaimed = core_.unreclaimed() > 0;
   lock.unlock();
   if (complains) {
@@ -476,7 +476,7 @@ void Daemon::on_fenced() {
   loop_.stop();
 }
 
-void Daemon::on_fleet_replaced(const protocol::Affiliation& successor) {
+void Daemon::on_fleet_replaced(const protocol::CheckInReply& successor) {
   if (!leave_by_) {
     ending_.successor = successor;
   }

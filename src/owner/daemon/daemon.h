@@ -31,12 +31,12 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
     Fd listening;
     std::unique_ptr<KeptPool> kept;
     std::unique_ptr<Gateway> gateway;
-    protocol::Affiliation inherited_fleet;
+    protocol::CheckInReply inherited_fleet;
   };
 
   struct Ending {
     bool is_fenced = false;
-    std::optional<protocol::Affiliation> successor;  // If another fleet has replaced this one.
+    std::optional<protocol::CheckInReply> successor;  // If another fleet has replaced this one.
   };
 
   Daemon(const Options& options, Parts parts);
@@ -45,7 +45,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   Ending run();
 
   // For any thread.
-  Time last_turn() const { return last_chores_; }
+  Time last_turn() const { return last_periodic_tasks_; }
   bool is_ready();
   void collect(service::Metrics& metrics);
 
@@ -64,7 +64,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   [[noreturn]] void exit_and_keep_pool();
   void give_up_former_addresses();
   void look_for_lost_masters();
-  void do_chores();
+  void do_periodic_tasks();
   void explain_unreadiness();
   void stop_when_drained();
   void report_foreign_masters();
@@ -83,7 +83,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_format_raised(Format format) override;
   void on_fenced() override;
-  void on_fleet_replaced(const protocol::Affiliation& successor) override;
+  void on_fleet_replaced(const protocol::CheckInReply& successor) override;
 
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
@@ -122,7 +122,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   bool has_had_stop_signal_ = false;
   std::atomic<bool> is_pool_kept_ = false;
   Ticker complaints_{kComplaintInterval};
-  std::atomic<Time> last_chores_ = started_;
+  std::atomic<Time> last_periodic_tasks_ = started_;
   Time last_read_;
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.

@@ -16,7 +16,7 @@ constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
 }  // namespace
 
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::Affiliation& successor) {
+                   const protocol::CheckInReply& successor) {
   std::string text;
   for (const std::byte byte : encode(successor)) {
     text += fmt::format("{} ", std::to_integer<unsigned>(byte));
@@ -26,14 +26,14 @@ Error start_afresh(const std::filesystem::path& program, char** argv,
   return errno_error("cannot start " + program.string() + " again");
 }
 
-protocol::Affiliation inherited_fleet() {
+protocol::CheckInReply inherited_fleet() {
   const char* text = std::getenv(kVariable);
   std::istringstream numbers(text != nullptr ? text : "");
   Bytes bytes;
   for (unsigned number = 0; numbers >> number;) {
     bytes.push_back(static_cast<std::byte>(number));
   }
-  return decode<protocol::Affiliation>(bytes).value_or(protocol::Affiliation{});
+  return decode<protocol::CheckInReply>(bytes).value_or(protocol::CheckInReply{});
 }
 
 }  // namespace poolkv::owner

@@ -11,9 +11,9 @@ namespace poolkv::owner {
 
 // Returns only if it fails.
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::Affiliation& successor);
+                   const protocol::CheckInReply& successor);
 
 // Blank unless `start_afresh` has started this run.
-protocol::Affiliation inherited_fleet();
+protocol::CheckInReply inherited_fleet();
 
 }  // namespace poolkv::owner

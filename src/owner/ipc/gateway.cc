@@ -127,7 +127,7 @@ void SocketGateway::accept_worker() {
     return;
   }
   if (const Result<> attached = attach(socket); !attached) {
-    const pool::Greeting refusal{.refusal = attached.error().message};
+    const pool::Handshake refusal{.refusal = attached.error().message};
     spdlog::debug("refused a worker: {}", refusal.refusal);
     pool::send_message(socket, encode(refusal));
     listener_->close(std::move(socket));

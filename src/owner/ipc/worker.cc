@@ -60,12 +60,12 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
     files.push_back(&segment.file);
   }
   files.push_back(&pool.annex_file());
-  const Greeting greeting{.pool_bytes = pool.size(),
-                          .settings = settings,
-                          .clock_offset = clock_offset(),
-                          .sent_at = Clock::now(),
-                          .spin = spin};
-  if (!send_message(socket, encode(greeting)) || !send_files(socket, files)) {
+  const Handshake handshake{.pool_bytes = pool.size(),
+                            .settings = settings,
+                            .clock_offset = clock_offset(),
+                            .sent_at = Clock::now(),
+                            .spin = spin};
+  if (!send_message(socket, encode(handshake)) || !send_files(socket, files)) {
     const Error error = errno_error("cannot hand the pool over");
     pool.remove_worker(id);
     events.on_worker_removed(id);

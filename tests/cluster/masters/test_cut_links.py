@@ -98,11 +98,11 @@ def test_a_master_catches_up_though_its_link_to_another_stays_down(hosts):
     hosts.await_health(MASTERS)
     store = hosts.connect(owners[0])
     by_address = dict(zip(MASTERS.values(), masters, strict=True))
-    leader, laggard = leaders(hosts)
+    leader, lagging_replica = leaders(hosts)
 
-    with dropping(*between(leader, laggard)):
-        by_address[laggard].restart()
-        wait_until(by_address[laggard].is_ready, "the restarted master has caught up")
+    with dropping(*between(leader, lagging_replica)):
+        by_address[lagging_replica].restart()
+        wait_until(by_address[lagging_replica].is_ready, "the restarted master has caught up")
         by_address[leader].kill()
         for number in range(50):  # Each shard now needs its vote.
             put_eventually(store, f"key {number}", b"value")

@@ -26,7 +26,7 @@ def test_puts_resume_after_a_link_was_cut_in_the_midst_of_its_handshake(hosts):
         greeted.update(connections_to(holder.address))
         return any(one["name"] == "o0" and one["unreachable_peers"] for one in owners)
 
-    # The holder's kernel acknowledges each greeting, but neither its answer nor its end arrives.
+    # The holder's kernel acknowledges each handshake, but neither its answer nor its end arrives.
     with dropping(f"ip saddr {host} tcp sport {port} tcp flags & (psh | fin | rst) != 0"):
         writer = hosts.start_owner(0, masters)
         wait_until(has_probed_in_vain, "the writer has probed the holder")

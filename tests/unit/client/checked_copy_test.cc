@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/random.h"
-#include "client/attach/lone_mapping.h"
+#include "client/attach/guarded_mapping.h"
 
 namespace poolkv::client {
 namespace {
@@ -49,8 +49,8 @@ class CheckedCopy : public testing::TestWithParam<const ChecksumKernel*> {
   }
 
   ~CheckedCopy() override {
-    unmap_alone(source_);
-    unmap_alone(target_);
+    unmap_guarded(source_);
+    unmap_guarded(target_);
   }
 
   // Whether `copy(to)` gives that checksum, and writes just the bytes of `from`.
@@ -63,8 +63,8 @@ class CheckedCopy : public testing::TestWithParam<const ChecksumKernel*> {
            std::memcmp(target_.data(), expected.data(), expected.size()) == 0;
   }
 
-  const MutableByteSpan source_ = *map_fresh_pages_alone(kBytes);
-  const MutableByteSpan target_ = *map_fresh_pages_alone(kBytes);
+  const MutableByteSpan source_ = *map_fresh_pages_guarded(kBytes);
+  const MutableByteSpan target_ = *map_fresh_pages_guarded(kBytes);
 };
 
 TEST_P(CheckedCopy, AKernelIsRightAtEveryAlignmentAndLengthUpToSeveralStrides) {

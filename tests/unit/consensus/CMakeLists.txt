@@ -13,7 +13,7 @@ if(POOLKV_SABOTAGE)
            COMMAND consensus_test --gtest_filter=NodeTest.ARetiredDiskEndsAndLeaves*)
   set_tests_properties(consensus_without_new-disk-new-id PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=new-disk-new-id)
-  # In the simulator, bulletins make up for it.
+  # In the simulator, relayed rosters make up for it.
   add_test(NAME consensus_without_lead-in-step
            COMMAND consensus_test --gtest_filter=NodeTest.ALeaderThatIsCutOffFromTheRoots*)
   set_tests_properties(consensus_without_lead-in-step PROPERTIES LABELS sabotage WILL_FAIL ON
@@ -37,10 +37,10 @@ if(POOLKV_SABOTAGE)
   # One test for each, since raft may abort on a false log, which would not count as a failure.
   set(safeguards masters-witness replace-false-log doubt-false-root
                  refute-false-past record-commits doubt-forgotten
-                 hear-linked-masters rest-failed-heirs
+                 hear-linked-masters rest-failed-targets
                  await-every-voter await-owners await-seen-entries keep-applied)
   set(tests ALoneVoter ABackupsUnapplied AFalseRoot WhatItHasCommitted NorIsItIfItsLastEntry
-            ALongHistoryVouches NoOrderGivesUp AnHeirWhoseVotes
+            ALongHistoryVouches NoOrderGivesUp ATransferTargetWhoseVotes
             WaitsForEveryVoterAnd WaitsForMostOwners NoGroupElectsWhileOne NoSideOfAFork)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}

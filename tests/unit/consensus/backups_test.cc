@@ -40,14 +40,14 @@ class BackupsTest : public testing::Test {
   }
 
   // The group then falls idle. Returns what an owner has seen.
-  Sighting commit_one_entry(GroupId group = kShard) {
+  ObservedCommit commit_one_entry(GroupId group = kShard) {
     const size_t before = fleet_->committed(group);
     Node& leader = *machine(fleet_->sure_leader(group).value()).node;
     EXPECT_TRUE(leader.propose(group, encode(uint64_t{1} << 60)));
     fleet_->run(500ms);
     EXPECT_EQ(fleet_->committed(group), before + 1);
-    const Stamp stamp = leader.lineage(group).newest();
-    return {stamp, leader.chronicle(group).newest(), stamp};
+    const ChangeId change_id = leader.membership_history(group).newest();
+    return {change_id, leader.commit_history(group).newest(), change_id};
   }
 
   // They hear only each other.
@@ -92,7 +92,7 @@ class BackupsTest : public testing::Test {
     EXPECT_FALSE(fleet_->run_until([&] { return a_backup_leads(); }, 3s));
   }
 
-  void let_the_owners_return(const std::vector<Sighting>& seen = {}) {
+  void let_the_owners_return(const std::vector<ObservedCommit>& seen = {}) {
     for (const auto& [master, backup] : backups_) {
       machine(master).node->witness(kShard, seen);
       machine(master).node->take_attendance({.present = 2});
@@ -134,8 +134,8 @@ class BackupsTest : public testing::Test {
     return std::ranges::find(replicas, kShard, &ReplicaReport::group)->log.term;
   }
 
-  Stamp newest_stamp() {
-    return machine(fleet_->sure_leader(kShard).value()).node->lineage(kShard).newest();
+  ChangeId newest_change_id() {
+    return machine(fleet_->sure_leader(kShard).value()).node->membership_history(kShard).newest();
   }
 
   Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
@@ -154,30 +154,31 @@ TEST_F(BackupsTest, ALoneVoterThatHasElectedItselfCostsNoGoodDiskItsReplica) {
   expect_the_good_disks_to_win();
 }
 
-TEST_F(BackupsTest, NoHistoryIsBelievedThatLacksAnEntryThoughItHasEveryStamp) {
+TEST_F(BackupsTest, NoHistoryIsBelievedThatLacksAnEntryThoughItHasEveryChangeId) {
   back_up({1});
-  const Chronicle backups = machine(1).node->chronicle(kShard);
+  const CommitHistory backups = machine(1).node->commit_history(kShard);
   ASSERT_TRUE(commits());
-  const Lineage lineage = machine(1).node->lineage(kShard);
-  const Chronicle rightful = machine(1).node->chronicle(kShard);
+  const MembershipHistory membership_history = machine(1).node->membership_history(kShard);
+  const CommitHistory rightful = machine(1).node->commit_history(kShard);
 
   // The first has applied that entry. The second has no replica, and an owner tells it.
-  machine(2).node->witness(kShard, {{lineage.newest(), rightful.newest(), lineage.newest()}});
+  machine(2).node->witness(
+      kShard, {{membership_history.newest(), rightful.newest(), membership_history.newest()}});
   for (const int master : {1, 2}) {
-    EXPECT_TRUE(machine(master).node->believes(kShard, lineage, rightful));
-    EXPECT_FALSE(machine(master).node->believes(kShard, lineage, backups));
+    EXPECT_TRUE(machine(master).node->believes(kShard, membership_history, rightful));
+    EXPECT_FALSE(machine(master).node->believes(kShard, membership_history, backups));
   }
 }
 
 TEST_F(BackupsTest, AnOwnersWordStopsItAndItSaysSo) {
   back_up({1});
   move_to({1, 2, 3});
-  const Stamp stamp = newest_stamp();
+  const ChangeId change_id = newest_change_id();
   cut_power();
   restore();
   ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
 
-  machine(1).node->witness(kShard, {{stamp}});
+  machine(1).node->witness(kShard, {{change_id}});
   fleet_->run(2s);
 
   EXPECT_FALSE(a_backup_leads());
@@ -211,11 +212,12 @@ TEST_F(BackupsTest, WhatItHasCommittedByItselfNeverPassesForTheLeadersEntries) {
   back_up({1});
   ASSERT_TRUE(commits());
   move_to({2, 1, 3});
-  const Stamp stamp = newest_stamp();
+  const ChangeId change_id = newest_change_id();
   restore();
   let_the_backups_elect(40);  // So its log is the longer.
   fleet_->heal();
-  ASSERT_FALSE(fleet_->run_until([&] { return machine(1).node->lineage(kShard).has(stamp); }, 5s));
+  ASSERT_FALSE(fleet_->run_until(
+      [&] { return machine(1).node->membership_history(kShard).has(change_id); }, 5s));
 
   const size_t committed = fleet_->committed(kShard);
   fleet_->isolate(fleet_->sure_leader(kShard).value());
@@ -278,12 +280,12 @@ TEST_F(BackupsTest, ABackupThatHasElectedItselfHelpsElectNoOtherHistory) {
 TEST_F(BackupsTest, AVoterThatHasOnlyMissedAChangeStillHelpsElectALeader) {
   back_up({1, 2, 3});
   fleet_->isolate(3);
-  const Stamp before = newest_stamp();
+  const ChangeId before = newest_change_id();
   fleet_->crash(0);
   fleet_->place(kShard, {1, 2, 3, 0});
-  ASSERT_TRUE(
-      fleet_->run_until([&] { return machine(2).node->lineage(kShard).newest() != before; }));
-  machine(3).node->witness(kShard, {{newest_stamp()}});
+  ASSERT_TRUE(fleet_->run_until(
+      [&] { return machine(2).node->membership_history(kShard).newest() != before; }));
+  machine(3).node->witness(kShard, {{newest_change_id()}});
 
   fleet_->heal();
   fleet_->crash(1);
@@ -344,7 +346,7 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
     std::ranges::rotate(voters, voters.begin() + static_cast<int>(random.below(3)));
     move_to(voters);
     ASSERT_TRUE(commits(1 + random.below(100)));
-    const Stamp stamp = newest_stamp();
+    const ChangeId change_id = newest_change_id();
     if (random.below(2) == 0) {
       cut_power();
     }
@@ -355,7 +357,7 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
     fleet_->run(Duration(random.below(3'000'000'000)));
     for (const auto& [master, backup] : backups_) {
       if (random.below(2) == 0) {
-        machine(master).node->witness(kShard, {{stamp}});
+        machine(master).node->witness(kShard, {{change_id}});
       }
     }
     if (forks) {
@@ -365,13 +367,13 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
         put_in({{master, {}}});
       }
     } else {
-      let_the_owners_return({{stamp}});
+      let_the_owners_return({{change_id}});
     }
     expect_the_good_disks_to_win();
   }
 }
 
-// The true history has the later terms, and the false one the longer log. No stamp tells them
+// The true history has the later terms, and the false one the longer log. No change id tells them
 // apart.
 TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
   back_up({1, 2, 3});
@@ -380,17 +382,18 @@ TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
     ASSERT_TRUE(settles());
   }
   ASSERT_TRUE(commits(1));
-  const Sighting seen{newest_stamp(), machine(1).node->chronicle(kShard).newest(), newest_stamp()};
+  const ObservedCommit seen{newest_change_id(), machine(1).node->commit_history(kShard).newest(),
+                            newest_change_id()};
   cut_power();
   const MemoryDisk good = machine(1).disk;
   const std::map<int, MemoryDisk> others{{2, machine(2).disk}, {3, machine(3).disk}};
   const std::vector<Applied> rightful = std::exchange(fleet_->entries(kShard), {});
   restore();
-  ASSERT_TRUE(commits(raw(seen.reign.last)));
+  ASSERT_TRUE(commits(raw(seen.term_span.last)));
   fleet_->run(200ms);
 
-  const Sighting forked{newest_stamp(), machine(2).node->chronicle(kShard).newest(),
-                        newest_stamp()};
+  const ObservedCommit forked{newest_change_id(), machine(2).node->commit_history(kShard).newest(),
+                              newest_change_id()};
   fleet_->entries(kShard) = rightful;
   put_in({{1, good}});
   let_the_owners_return({seen});
@@ -408,7 +411,7 @@ TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
 
 TEST_F(BackupsTest, OneGoodDiskThatIsPutBackBringsTheBackupsUpToDate) {
   back_up({1, 2, 3});
-  const Sighting seen = commit_one_entry();
+  const ObservedCommit seen = commit_one_entry();
   cut_power();
   const MemoryDisk good = machine(1).disk;
   restore();
@@ -427,7 +430,8 @@ TEST_F(BackupsTest, OneGoodDiskThatIsPutBackBringsTheBackupsUpToDate) {
 TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
   back_up({1, 2, 3});
   ASSERT_TRUE(commits(1));
-  const Sighting seen{newest_stamp(), machine(1).node->chronicle(kShard).newest(), newest_stamp()};
+  const ObservedCommit seen{newest_change_id(), machine(1).node->commit_history(kShard).newest(),
+                            newest_change_id()};
   ASSERT_TRUE(commits());  // So each disk records that it has applied that.
   fleet_->run(200ms);
   cut_power();
@@ -444,7 +448,7 @@ TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
 
 TEST_F(BackupsTest, NorIsItIfItsLastEntryIsAllThatTheBackupsLack) {
   back_up({1, 2, 3});
-  const Sighting seen = commit_one_entry();
+  const ObservedCommit seen = commit_one_entry();
   cut_power();
   const MemoryDisk good = machine(3).disk;
   restore();
@@ -480,7 +484,7 @@ TEST_F(BackupsTest, AMasterIsNoRivalOnceItsGoodDiskIsBack) {
 
 TEST_F(BackupsTest, MostGoodDisksGoOnBesideABackup) {
   back_up({1, 2, 3});
-  const Sighting seen = commit_one_entry();
+  const ObservedCommit seen = commit_one_entry();
   cut_power();
   const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
   restore();
@@ -499,7 +503,7 @@ TEST_F(BackupsTest, MostGoodDisksGoOnBesideABackup) {
 TEST_F(BackupsTest, MostGoodDisksGoOnThoughOneHasMissedAllThatTheBackupLacks) {
   back_up({1, 2, 3});
   fleet_->crash(2);
-  const Sighting seen = commit_one_entry();
+  const ObservedCommit seen = commit_one_entry();
   fleet_->run(1s);
   cut_power();
   const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
@@ -522,7 +526,7 @@ TEST_F(BackupsTest, ABackupCatchesUpPastManyEmptyEntries) {
     fleet_->crash(3);
     ASSERT_TRUE(settles());
   }
-  const Sighting seen = commit_one_entry();
+  const ObservedCommit seen = commit_one_entry();
   cut_power();
   const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
   restore();
@@ -547,7 +551,7 @@ TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
       cut_power();
       ASSERT_TRUE(settles());
     }
-    const Sighting seen = commit_one_entry(kRootGroup);
+    const ObservedCommit seen = commit_one_entry(kRootGroup);
     cut_power();
     std::map<int, MemoryDisk> good{{1, machine(1).disk}};
     if (seed / 6 % 2 == 0) {
@@ -598,8 +602,9 @@ TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntries
   ASSERT_TRUE(machine(leader).node->propose(kShard, encode(uint64_t{1} << 60)));
   fleet_->crash(leader == 2 ? 1 : 2);  // So 3 must have it.
   ASSERT_TRUE(fleet_->run_until([&] { return fleet_->committed(kShard) > before; }));
-  const Stamp stamp = newest_stamp();
-  const Sighting seen{stamp, machine(leader).node->chronicle(kShard).newest(), stamp};
+  const ChangeId change_id = newest_change_id();
+  const ObservedCommit seen{change_id, machine(leader).node->commit_history(kShard).newest(),
+                            change_id};
   cut_power();
   const MemoryDisk good = machine(3).disk;
   restore();
@@ -608,7 +613,7 @@ TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntries
   put_in({{3, good}});
   fleet_->run(5s);
 
-  EXPECT_NE(machine(3).node->chronicle(kShard).newest(), seen.reign);
+  EXPECT_NE(machine(3).node->commit_history(kShard).newest(), seen.term_span);
   EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
 }
 
@@ -616,9 +621,9 @@ TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntries
 TEST_F(BackupsTest, AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry) {
   back_up({1, 2, 3});
   fleet_->crash(3);
-  const Sighting seen = commit_one_entry();
-  Sighting mistaken = seen;
-  ++mistaken.reign.first.random;
+  const ObservedCommit seen = commit_one_entry();
+  ObservedCommit mistaken = seen;
+  ++mistaken.term_span.first.random;
   cut_power();
   machine(2).disk = backups_.at(2);
   fleet_->heal();
@@ -634,9 +639,9 @@ TEST_F(BackupsTest, AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry) {
 
 TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOfLeadersSince) {
   back_up({1});
-  const Sighting seen = commit_one_entry();
-  const auto bears_it_out_after_many_reigns = [&] {
-    for (int reigns = 0; reigns < 300; ++reigns) {
+  const ObservedCommit seen = commit_one_entry();
+  const auto bears_it_out_after_many_term_spans = [&] {
+    for (int term_spans = 0; term_spans < 300; ++term_spans) {
       fleet_->crash(1);
       fleet_->start(1);
       EXPECT_TRUE(commits(1));
@@ -644,10 +649,10 @@ TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOf
     return machine(1).node->bears_out(kShard, seen);
   };
 
-  EXPECT_TRUE(bears_it_out_after_many_reigns());
+  EXPECT_TRUE(bears_it_out_after_many_term_spans());
   restore();
   fleet_->entries(kShard).clear();
-  EXPECT_FALSE(bears_it_out_after_many_reigns());
+  EXPECT_FALSE(bears_it_out_after_many_term_spans());
 }
 
 TEST(CensusTest, NoOwnersWordLowersTheFloor) {
@@ -664,26 +669,26 @@ TEST(CensusTest, NoOwnersWordLowersTheFloor) {
 
 TEST(CensusTest, ALearnerSetsNoFloorIfTheBestVoterLacksOnlyItsEmptyEntries) {
   const std::vector<MasterId> voters{founder_id("a"), founder_id("b")};
-  const Reign reign{Term{2}, {LogIndex{3}, 1}, LogIndex{3}};
+  const TermSpan term_span{Term{2}, {LogIndex{3}, 1}, LogIndex{3}};
   const LogSummary voter{.last = {Term{2}, LogIndex{9}},
                          .voters = voters,
                          .can_campaign = true,
                          .is_intact = true,
-                         .reign = reign};
+                         .term_span = term_span};
   const EntryId later{Term{4}, LogIndex{5}};
   const LogSummary learner{
-      .last = later, .applied = later, .voters = voters, .is_intact = true, .reign = reign};
+      .last = later, .applied = later, .voters = voters, .is_intact = true, .term_span = term_span};
   const auto floor = [&](const LogSummary& second, const LogSummary& third) {
     const Logs logs{{voters[0], voter}, {voters[1], second}, {founder_id("c"), third}};
     return take_census(logs, [](MasterId) { return false; }).last;
   };
   LogSummary with_a_proposal = learner;
-  with_a_proposal.reign.last = LogIndex{4};
+  with_a_proposal.term_span.last = LogIndex{4};
   LogSummary with_a_change = learner;
-  with_a_change.lineage.stamps.push_back({LogIndex{4}, 1});
+  with_a_change.membership_history.change_ids.push_back({LogIndex{4}, 1});
   LogSummary best_without_it = voter;
   best_without_it.last = {Term{3}, LogIndex{3}};
-  best_without_it.reign = {};
+  best_without_it.term_span = {};
 
   EXPECT_EQ(floor(voter, learner), voter.last);
   EXPECT_EQ(floor(voter, with_a_proposal), later);
@@ -703,16 +708,16 @@ TEST(RejoinTest, AnswersFromBeforeAChangeDoNotMakeAGroupLost) {
   };
 
   rejoin.on_answer(other, {LifeId{1}, rejoin.query().round, log});
-  witness.take_owners_word({{.stamp = {LogIndex{5}, 1}}});
+  witness.take_owners_word({{.change_id = {LogIndex{5}, 1}}});
   EXPECT_FALSE(is_lost());
   rejoin.on_answer(other, {LifeId{1}, rejoin.query().round, log});
   EXPECT_TRUE(is_lost());
 }
 
-TEST(ChronicleTest, AFalseHistoryLacksWhatWasSeenThoughItHasTheSameTermsAndIndexes) {
-  Chronicle backup;
+TEST(CommitHistoryTest, AFalseHistoryLacksWhatWasSeenThoughItHasTheSameTermsAndIndexes) {
+  CommitHistory backup;
   backup.add(Term{2}, LogIndex{3}, as_bytes("before"));
-  Chronicle rightful = backup;
+  CommitHistory rightful = backup;
   rightful.add(Term{2}, LogIndex{4}, as_bytes("soon after"));
   rightful.add(Term{3}, LogIndex{6}, as_bytes("later"));
 
@@ -720,15 +725,15 @@ TEST(ChronicleTest, AFalseHistoryLacksWhatWasSeenThoughItHasTheSameTermsAndIndex
     backup.add(Term{3}, LogIndex{index}, as_bytes("false"));
   }
 
-  for (const Reign seen : rightful.reigns) {
+  for (const TermSpan seen : rightful.term_spans) {
     EXPECT_TRUE(rightful.has(seen));
     EXPECT_FALSE(backup.has(seen));
   }
 }
 
-TEST(ChronicleTest, AFalseHistoryThatIsContinuedWithTrueEntriesHasNoneOfTheirReigns) {
-  Chronicle rightful;
-  Chronicle mixed;
+TEST(CommitHistoryTest, AFalseHistoryThatIsContinuedWithTrueEntriesHasNoneOfTheirTermSpans) {
+  CommitHistory rightful;
+  CommitHistory mixed;
   rightful.add(Term{2}, LogIndex{3}, as_bytes("true"));
   mixed.add(Term{2}, LogIndex{3}, as_bytes("false"));
 
@@ -739,27 +744,27 @@ TEST(ChronicleTest, AFalseHistoryThatIsContinuedWithTrueEntriesHasNoneOfTheirRei
   }
 }
 
-TEST(ChronicleTest, AHistoryBeganWithALogOnlyIfThatHasSkippedNoProposal) {
-  Chronicle chronicle;
-  chronicle.add(Term{2}, LogIndex{3}, as_bytes("first"));
-  const Reign begun = chronicle.newest();
-  chronicle.add(Term{2}, LogIndex{5}, as_bytes("second"));
+TEST(CommitHistoryTest, AHistoryBeganWithALogOnlyIfThatHasSkippedNoProposal) {
+  CommitHistory commit_history;
+  commit_history.add(Term{2}, LogIndex{3}, as_bytes("first"));
+  const TermSpan begun = commit_history.newest();
+  commit_history.add(Term{2}, LogIndex{5}, as_bytes("second"));
 
-  EXPECT_TRUE(chronicle.began_with({}, Term{2}, LogIndex{2}));
-  EXPECT_TRUE(chronicle.began_with(begun, Term{2}, LogIndex{4}));
-  EXPECT_TRUE(chronicle.began_with(chronicle.newest(), Term{3}, LogIndex{6}));
-  EXPECT_FALSE(chronicle.began_with({}, Term{3}, LogIndex{3}));
-  EXPECT_FALSE(chronicle.began_with(begun, Term{3}, LogIndex{5}));
+  EXPECT_TRUE(commit_history.began_with({}, Term{2}, LogIndex{2}));
+  EXPECT_TRUE(commit_history.began_with(begun, Term{2}, LogIndex{4}));
+  EXPECT_TRUE(commit_history.began_with(commit_history.newest(), Term{3}, LogIndex{6}));
+  EXPECT_FALSE(commit_history.began_with({}, Term{3}, LogIndex{3}));
+  EXPECT_FALSE(commit_history.began_with(begun, Term{3}, LogIndex{5}));
 }
 
-TEST(ChronicleTest, ALongHistoryVouchesForItsLatestReignsAndNeverForThoseOfAnother) {
-  Chronicle rightful;
+TEST(CommitHistoryTest, ALongHistoryVouchesForItsLatestTermSpansAndNeverForThoseOfAnother) {
+  CommitHistory rightful;
   rightful.add(Term{1}, LogIndex{2}, as_bytes("true"));
-  const Reign seen = rightful.newest();
+  const TermSpan seen = rightful.newest();
 
-  Chronicle backup;
-  std::vector<Reign> own;
-  for (uint64_t term = 1; term <= Chronicle::kMostReigns + 10; ++term) {
+  CommitHistory backup;
+  std::vector<TermSpan> own;
+  for (uint64_t term = 1; term <= CommitHistory::kMostTermSpans + 10; ++term) {
     backup.add(Term{term}, LogIndex{2 * term}, as_bytes("false"));
     own.push_back(backup.newest());
     ASSERT_FALSE(backup.has(seen));
@@ -767,14 +772,14 @@ TEST(ChronicleTest, ALongHistoryVouchesForItsLatestReignsAndNeverForThoseOfAnoth
   }
 
   EXPECT_TRUE(backup.has({}));
-  EXPECT_TRUE(
-      std::all_of(own.begin() + 10, own.end(), [&](Reign reign) { return backup.has(reign); }));
-  EXPECT_EQ(backup.reigns.size(), Chronicle::kMostReigns);
+  EXPECT_TRUE(std::all_of(own.begin() + 10, own.end(),
+                          [&](TermSpan term_span) { return backup.has(term_span); }));
+  EXPECT_EQ(backup.term_spans.size(), CommitHistory::kMostTermSpans);
 }
 
 TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnChanges) {
-  const Lineage rightful{.stamps = {{LogIndex{5}, 1}}};
-  const Lineage rival{.stamps = {{LogIndex{7}, 3}}};
+  const MembershipHistory rightful{.change_ids = {{LogIndex{5}, 1}}};
+  const MembershipHistory rival{.change_ids = {{LogIndex{7}, 3}}};
   Witness bystander;
   bystander.hear(rival, LogIndex{9});
   Witness party;
@@ -788,28 +793,28 @@ TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnCha
   EXPECT_TRUE(bystander.accepts(rightful));
   EXPECT_FALSE(party.accepts(rightful) || party.accepts(rival));
   EXPECT_TRUE(party.is_supplanted_by(rightful));
-  EXPECT_TRUE(party.accepts(Lineage::after_reset(LogIndex{1 << 20})));
+  EXPECT_TRUE(party.accepts(MembershipHistory::after_reset(LogIndex{1 << 20})));
 }
 
 TEST(WitnessTest, NeitherAChangeNorAResetIsRememberedBeforeItIsCommitted) {
   Witness witness;
-  witness.hear({.stamps = {{LogIndex{5}, 1}}}, LogIndex{4});
-  witness.hear(Lineage::after_reset(LogIndex{1 << 20}), LogIndex{1 << 20});
+  witness.hear({.change_ids = {{LogIndex{5}, 1}}}, LogIndex{4});
+  witness.hear(MembershipHistory::after_reset(LogIndex{1 << 20}), LogIndex{1 << 20});
   EXPECT_TRUE(witness.accepts({}));
 }
 
-TEST_F(BackupsTest, AHistoryHasItsOwnStampsAndNoOthersHoweverManyChangesFollow) {
+TEST_F(BackupsTest, AHistoryHasItsOwnChangeIdsAndNoOthersHoweverManyChangesFollow) {
   back_up({1});
-  std::vector<Stamp> stamps;
-  while (stamps.size() < 40) {
-    move_to(stamps.size() % 2 == 0 ? std::vector{1, 2} : std::vector{1});
-    stamps.push_back(newest_stamp());
+  std::vector<ChangeId> change_ids;
+  while (change_ids.size() < 40) {
+    move_to(change_ids.size() % 2 == 0 ? std::vector{1, 2} : std::vector{1});
+    change_ids.push_back(newest_change_id());
   }
 
-  const Lineage lineage = machine(1).node->lineage(kShard);
-  for (const Stamp stamp : stamps) {
-    EXPECT_TRUE(lineage.has(stamp));
-    EXPECT_FALSE(lineage.has({stamp.index, stamp.random + 1}));
+  const MembershipHistory membership_history = machine(1).node->membership_history(kShard);
+  for (const ChangeId change_id : change_ids) {
+    EXPECT_TRUE(membership_history.has(change_id));
+    EXPECT_FALSE(membership_history.has({change_id.index, change_id.random + 1}));
   }
 }
 

@@ -175,15 +175,15 @@ void Fleet::heal() {
 }
 
 void Fleet::recover_without(const std::vector<MasterId>& gone) {
-  Waiver waiver{.gone = gone};
+  RecoveryOrder recovery_order{.gone = gone};
   for (int master = 0; master < size(); ++master) {
     if (machines_[master].node && !replicas(master).empty()) {
-      waiver.heard.push_back(machines_[master].id);
+      recovery_order.heard.push_back(machines_[master].id);
     }
   }
   for (const Machine& machine : machines_) {
     if (machine.node) {
-      machine.node->excuse(waiver);
+      machine.node->excuse(recovery_order);
     }
   }
 }
@@ -204,18 +204,18 @@ void Fleet::recover_if_asked() {
   }
 }
 
-std::vector<Sighting> Fleet::sightings() const {
-  std::vector<Sighting> by_group;
+std::vector<ObservedCommit> Fleet::observed_commits() const {
+  std::vector<ObservedCommit> by_group;
   for (size_t number = 0; number < placements_.size(); ++number) {
     const auto group = static_cast<GroupId>(number);
     const Node& leader = *machines_[sure_leader(group).value()].node;
-    const Stamp stamp = leader.lineage(group).newest();
-    by_group.push_back({stamp, leader.chronicle(group).newest(), stamp});
+    const ChangeId change_id = leader.membership_history(group).newest();
+    by_group.push_back({change_id, leader.commit_history(group).newest(), change_id});
   }
   return by_group;
 }
 
-void Fleet::check_in(const std::vector<Sighting>& by_group) {
+void Fleet::check_in(const std::vector<ObservedCommit>& by_group) {
   for (const Machine& machine : machines_) {
     for (size_t group = 0; machine.node && group < by_group.size(); ++group) {
       machine.node->witness(static_cast<GroupId>(group), {by_group[group]});

@@ -63,8 +63,8 @@ class Fleet {
 
   // What an owner has seen of each group, once it has renewed its leases. Every group needs a
   // leader.
-  std::vector<Sighting> sightings() const;
-  void check_in(const std::vector<Sighting>& by_group);  // With every master that runs.
+  std::vector<ObservedCommit> observed_commits() const;
+  void check_in(const std::vector<ObservedCommit>& by_group);  // With every master that runs.
 
   void set_writing(bool writing) { is_writing_ = writing; }
   void run(Duration span);

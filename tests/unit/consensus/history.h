@@ -31,7 +31,7 @@ class ListMachine final : public StateMachine {
   bool is_current() const { return list_.size() == history_.groups[group_].size(); }
 
   size_t size() const { return list_.size(); }
-  const Seat& seat() const { return seat_; }
+  const VoterView& voter_view() const { return voter_view_; }
 
   // From now on it says that it has yet to carry out what it is given, until `catch_up`.
   void fall_behind() { is_behind_ = true; }
@@ -40,7 +40,7 @@ class ListMachine final : public StateMachine {
   std::optional<LogIndex> first_unfinished() const override;
   void finish_applying() override;
   bool is_backed_up() const override { return unfinished_ >= kMostUnfinished; }
-  void seated(const Seat& seat) override { seat_ = seat; }
+  void on_voter_view(const VoterView& voter_view) override { voter_view_ = voter_view; }
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override;
@@ -55,7 +55,7 @@ class ListMachine final : public StateMachine {
   History& history_;
   GroupId group_;
   std::vector<Applied> list_;
-  Seat seat_;
+  VoterView voter_view_;
   bool leads_ = false;
   bool is_behind_ = false;
   size_t unfinished_ = 0;

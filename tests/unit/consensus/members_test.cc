@@ -160,7 +160,7 @@ TEST_F(MembersTest, AnUnmountedDiskBesideABackupLosesNothingThatAnOwnerHasSeen) 
   fleet_->crash(2);
   ASSERT_TRUE(commits());
   fleet_->run(1s);
-  const std::vector<Sighting> seen = fleet_->sightings();
+  const std::vector<ObservedCommit> seen = fleet_->observed_commits();
   cut_power();
   machine(3).disk = backup;
   const MemoryDisk unmounted = std::exchange(machine(1).disk, {});
@@ -206,7 +206,7 @@ TEST_F(MembersTest, AShardsOnlyVoterPassesItOnThoughTheRootHasDismissedIt) {
   EXPECT_TRUE(commits());
 }
 
-// Without the root's state it could neither find the other voters nor be their heir.
+// Without the root's state it could neither find the other voters nor be their transfer target.
 TEST_F(MembersTest, AShardsVoterFollowsTheRootThoughThatHasDismissedIt) {
   fleet_->place(kShard, {3, 2});
   ASSERT_TRUE(settles());

@@ -156,7 +156,7 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
 }
 
 // As on one crowded core: most ticks are only a little late, so a debt is often paid off.
-TEST_F(NodeTest, AFewLuckyTicksDoNotMakeAStarvedMasterAnHeir) {
+TEST_F(NodeTest, AFewLuckyTicksDoNotMakeAStarvedMasterATransferTarget) {
   for (const uint64_t share : {40, 33, 28}) {
     begin(3, 3);
     fleet_->set_writing(false);
@@ -383,7 +383,7 @@ TEST_F(NodeTest, ALeaderThatIsCutOffFromTheRootsGivesWay) {
 }
 
 // The link between master 2 and the shard's leader is down in the directions that the bits say.
-class LaggardTest : public NodeTest, public testing::WithParamInterface<int> {
+class LaggingReplicaTest : public NodeTest, public testing::WithParamInterface<int> {
  protected:
   void cut_the_link() {
     if ((GetParam() & 1) != 0) {
@@ -407,9 +407,9 @@ class LaggardTest : public NodeTest, public testing::WithParamInterface<int> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(EachWay, LaggardTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(EachWay, LaggingReplicaTest, testing::Values(1, 2, 3));
 
-TEST_P(LaggardTest, AMasterThatRestartsCatchesUpAndCanVoteWhenTheLeaderDies) {
+TEST_P(LaggingReplicaTest, AMasterThatRestartsCatchesUpAndCanVoteWhenTheLeaderDies) {
   cut_the_link();
   fleet_->crash(2);
   fleet_->start(2);
@@ -419,7 +419,7 @@ TEST_P(LaggardTest, AMasterThatRestartsCatchesUpAndCanVoteWhenTheLeaderDies) {
   EXPECT_TRUE(commits(100));
 }
 
-TEST_P(LaggardTest, AMasterThatHasMissedAChangeOfMembersCatchesUp) {
+TEST_P(LaggingReplicaTest, AMasterThatHasMissedAChangeOfMembersCatchesUp) {
   begin(4, 3);
   fleet_->place(kShard, {1, 2, 3});
   ASSERT_TRUE(settles());
@@ -431,7 +431,7 @@ TEST_P(LaggardTest, AMasterThatHasMissedAChangeOfMembersCatchesUp) {
   expect_the_shard_to_return_and_stay();
 }
 
-TEST_P(LaggardTest, ANewMemberGetsItsVote) {
+TEST_P(LaggingReplicaTest, ANewMemberGetsItsVote) {
   begin(4, 3);
   fleet_->place(kShard, {1, 0, 3});
   ASSERT_TRUE(settles());
@@ -442,7 +442,7 @@ TEST_P(LaggardTest, ANewMemberGetsItsVote) {
   expect_the_shard_to_return_and_stay();
 }
 
-TEST_F(NodeTest, AStarvedBorrowerKeepsTheGroupUntilTheLaggardHasCaughtUp) {
+TEST_F(NodeTest, AStarvedTargetKeepsTheGroupUntilTheLaggingReplicaHasCaughtUp) {
   for (const Duration pause : {150ms, 200ms}) {
     begin(5, 5);
     fleet_->set_writing(false);
@@ -571,7 +571,9 @@ TEST_F(NodeTest, AnOldDiskDoesNotHelpElectAStaleLog) {
 }
 
 TEST_F(NodeTest, AnOldDiskVotesInNoQuorumReadUntilItHasCaughtUp) {
-  const auto has_a_vote = [&] { return !machine(2).lists->find(kShard)->seat().voters.empty(); };
+  const auto has_a_vote = [&] {
+    return !machine(2).lists->find(kShard)->voter_view().voters.empty();
+  };
   const MemoryDisk old_disk = machine(2).disk;
   ASSERT_TRUE(commits());
   fleet_->crash(2);
@@ -599,7 +601,7 @@ TEST_F(NodeTest, AnOldDiskVotesInNoQuorumReadThoughItKnowsItsFloor) {
     fleet_->start(2);
 
     const auto list = [&] { return machine(2).lists->find(kShard); };
-    const auto has_a_vote = [&] { return !list()->seat().voters.empty(); };
+    const auto has_a_vote = [&] { return !list()->voter_view().voters.empty(); };
     fleet_->run_until(has_a_vote, 3s);
     fleet_->heal();
     ASSERT_TRUE(fleet_->run_until(has_a_vote));
@@ -753,7 +755,7 @@ TEST_F(NodeTest, ABackupBesideAnEmptyDiskElectsNobodyWhileAnOwnerKnowsBetter) {
   fleet_->isolate(2);
   ASSERT_TRUE(commits());
   fleet_->run(2s);
-  const std::vector<Sighting> seen = fleet_->sightings();
+  const std::vector<ObservedCommit> seen = fleet_->observed_commits();
   fleet_->crash(0);
   fleet_->crash(1);
   machine(0).disk = backup;
@@ -935,11 +937,12 @@ class PastResetTest : public NodeTest {
 
   void restart_after_a_reset(int master, EntryId last, const Membership& members) {
     fleet_->crash(master);
-    const Lineage lineage = Lineage::after_reset(kFresh.index);
-    machine(master).disk.save(
-        kShard,
-        with_header({.term = last.term, .last = last, .membership = members, .lineage = lineage},
-                    Format::k10, {}));
+    const MembershipHistory membership_history = MembershipHistory::after_reset(kFresh.index);
+    machine(master).disk.save(kShard, with_header({.term = last.term,
+                                                   .last = last,
+                                                   .membership = members,
+                                                   .membership_history = membership_history},
+                                                  Format::k10, {}));
     machine(master).disk.sync();
     machine(master).disk.crash(fleet_->random());
     fleet_->start(master);

@@ -58,7 +58,7 @@ class PartialCutTest : public testing::Test {
   }
 
   // Master 1 loses the shard, and is then backed only with the help of a vote that comes too late.
-  void begin_with_a_slow_backer() {
+  void begin_with_a_slow_reachable_voter() {
     begin(5);
     fleet_->set_writing(false);
     machine(2).sync_time = 900ms;
@@ -112,7 +112,7 @@ TEST_F(PartialCutTest, AMasterWhoseQuorumNeedsAVoterThatHasYetToRejoinIsHandedNo
   expect_the_groups_to_return();
 }
 
-TEST_F(PartialCutTest, ALeavingLeaderPassesOverAnHeirWithoutAQuorum) {
+TEST_F(PartialCutTest, ALeavingLeaderPassesOverATransferTargetWithoutAQuorum) {
   begin(5);
   fleet_->place(kRootGroup, {1, 0, 2, 3, 4});
   fleet_->run(5s);
@@ -122,8 +122,8 @@ TEST_F(PartialCutTest, ALeavingLeaderPassesOverAnHeirWithoutAQuorum) {
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) > 1; }, 100ms));
 }
 
-TEST_F(PartialCutTest, AnHeirWhoseVotesComeTooLateIsTriedEverMoreSeldom) {
-  begin_with_a_slow_backer();
+TEST_F(PartialCutTest, ATransferTargetWhoseVotesComeTooLateIsTriedEverMoreSeldom) {
+  begin_with_a_slow_reachable_voter();
   EXPECT_THAT(handovers_in(60s), AllOf(Ge(1), Le(3)));
   machine(2).sync_time = {};
   fleet_->heal();
@@ -131,7 +131,7 @@ TEST_F(PartialCutTest, AnHeirWhoseVotesComeTooLateIsTriedEverMoreSeldom) {
 }
 
 // Raft never tells it to take over.
-TEST_F(PartialCutTest, AnHeirThatCatchesUpTooLateIsTriedEverMoreSeldom) {
+TEST_F(PartialCutTest, ATransferTargetThatCatchesUpTooLateIsTriedEverMoreSeldom) {
   begin(3);
   machine(2).sync_time = 100ms;
   fleet_->place(kShard, {2, 1, 0});
@@ -150,7 +150,7 @@ TEST_F(PartialCutTest, AnHeirThatCatchesUpTooLateIsTriedEverMoreSeldom) {
 }
 
 TEST_F(PartialCutTest, ALeaderThatMustGoServesBetweenHandoversThatFail) {
-  begin_with_a_slow_backer();
+  begin_with_a_slow_reachable_voter();
   fleet_->run(60s);
   machine(1).reach = 100;  // Callers reach no other.
   EXPECT_THAT(handovers_in(60s), AllOf(Ge(2), Le(24)));
@@ -158,7 +158,7 @@ TEST_F(PartialCutTest, ALeaderThatMustGoServesBetweenHandoversThatFail) {
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 1; }, 10s));
 }
 
-TEST_F(PartialCutTest, ALeavingLeaderTakesAnHeirThatHasFailedIfThereIsNoOther) {
+TEST_F(PartialCutTest, ALeavingLeaderTakesATransferTargetThatHasFailedIfThereIsNoOther) {
   begin(3);
   machine(2).is_disk_stalled = true;
   fleet_->place(kShard, {2, 1, 0});

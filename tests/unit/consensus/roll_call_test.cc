@@ -115,7 +115,7 @@ TEST_F(RollCallTest, NoGroupElectsWhileOneLacksWhatAnOwnerHasSeenEvenIfThatIsExc
   ASSERT_TRUE(settles());
   ASSERT_TRUE(fleet_[*fleet_.sure_leader(kShard)].node->propose(kShard, encode(uint64_t{1} << 60)));
   fleet_.run(1s);
-  const std::vector<Sighting> seen = fleet_.sightings();
+  const std::vector<ObservedCommit> seen = fleet_.observed_commits();
   const std::vector<MemoryDisk> right = cut_power();
 
   start_on(backups, {1});
@@ -142,7 +142,7 @@ class OneGoodDiskTest : public RollCallTest {
     entry.resize(sizeof(uint64_t));
     ASSERT_TRUE(leader.propose(kShard, entry));
     fleet_.run(1s);
-    const std::vector<Sighting> seen = fleet_.sightings();
+    const std::vector<ObservedCommit> seen = fleet_.observed_commits();
     const MemoryDisk good = cut_power()[2];
     start_on({backups_[0], backups_[1]}, {1});
     fleet_.check_in(seen);

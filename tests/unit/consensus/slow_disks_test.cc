@@ -55,7 +55,7 @@ TEST_P(SlowDisksTest, ALeaderWhoseDiskStopsForGoodHandsOverToASlowOne) {
       fleet_.run_until([&] { return fleet_.sure_leader(kShard).value_or(leader) != leader; }, 15s));
 }
 
-TEST_P(SlowDisksTest, ALeaderThatIsNoLongerPlacedGoesThoughNoHeirIsSteady) {
+TEST_P(SlowDisksTest, ALeaderThatIsNoLongerPlacedGoesThoughNoTransferTargetIsSteady) {
   const int leader = fleet_.sure_leader(kShard).value();
   std::vector<int> others(GetParam());
   std::iota(others.begin(), others.end(), 0);

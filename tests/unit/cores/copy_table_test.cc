@@ -38,7 +38,7 @@ class CopyTableTest : public testing::Test {
 
   void SetUp() override {
     table_.set_fleet(protocol::FleetId{7});
-    table_.set_sighting(GroupId{1}, {.term = Term{4}});
+    table_.set_observed_commit(GroupId{1}, {.term = Term{4}});
     table_.set_row(SlotId{0}, row_at(64 * kKiB));
     table_.set_row(SlotId{2}, row_at(0));
   }
@@ -56,8 +56,8 @@ class CopyTableTest : public testing::Test {
     for (const CopyTable::Entry& entry : table->found()) {
       contents.rows[entry.slot] = entry.row;
     }
-    for (const Sighting& sighting : table->sightings()) {
-      contents.terms.push_back(sighting.term);
+    for (const ObservedCommit& observed_commit : table->observed_commits()) {
+      contents.terms.push_back(observed_commit.term);
     }
     return contents;
   }
@@ -128,8 +128,8 @@ TEST_F(CopyTableTest, AKillAtAnyInstructionLeavesARowClearedOrNot) {
   expect_atomic([&] { table_.set_row(SlotId{0}, std::nullopt); });
 }
 
-TEST_F(CopyTableTest, AKillAtAnyInstructionLeavesASightingStoredOrNot) {
-  expect_atomic([&] { table_.set_sighting(GroupId{4}, {.term = Term{9}}); });
+TEST_F(CopyTableTest, AKillAtAnyInstructionLeavesAnObservedCommitStoredOrNot) {
+  expect_atomic([&] { table_.set_observed_commit(GroupId{4}, {.term = Term{9}}); });
 }
 
 TEST_F(CopyTableTest, NoChangedByteGoesUnnoticedUnlessItMeansNothing) {
@@ -138,7 +138,7 @@ TEST_F(CopyTableTest, NoChangedByteGoesUnnoticedUnlessItMeansNothing) {
   size_t noticed = 0;
   for (size_t place = 0; place < good.size(); ++place) {
     if (place == kKiB) {
-      place = CopyTable::bytes_for(0);  // The sightings in between were never written.
+      place = CopyTable::bytes_for(0);  // The observed commits in between were never written.
     }
     Bytes bad = good;
     bad[place] ^= std::byte{0x10};
@@ -146,7 +146,7 @@ TEST_F(CopyTableTest, NoChangedByteGoesUnnoticedUnlessItMeansNothing) {
     EXPECT_TRUE(!found || found == written) << place;
     noticed += found ? 0 : 1;
   }
-  EXPECT_GT(noticed, 3 * sizeof(Row) + 2 * sizeof(Sighting));
+  EXPECT_GT(noticed, 3 * sizeof(Row) + 2 * sizeof(ObservedCommit));
 }
 
 TEST_F(CopyTableTest, RowsThatAreZeroedSwappedOrCutOffAreDamage) {

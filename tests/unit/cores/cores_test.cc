@@ -166,9 +166,9 @@ TEST(Scrub, KeepsToItsRate) {
 TEST(Hits, AreCollectedBeforeAnyRoomIsTaken) {
   Rig rig;
   rig.hits(0).push_back(SlotId{0});
-  const Time before_any_chore = rig.now() + 1us;
+  const Time before_any_periodic_task = rig.now() + 1us;
   rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 1s, {kValueBytes}},
-                          before_any_chore);
+                          before_any_periodic_task);
   EXPECT_EQ(rig.owner(0).report(rig.now()).local_hits, 1);
 }
 
@@ -212,7 +212,7 @@ TEST(Reads, OnlyAnExactOneWaitsForAHolderThatIsSlowToLetGo) {
   EXPECT_EQ(status_after(ReadMode::kEach, /*is_exact=*/true, 1s), ReadStatus::kMissing);
 }
 
-TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
+TEST(Revalidator, AShardThatKeepsFailingDoesNotStarveTheOthers) {
   Rig rig;
   Random random(1);
   for (int count = 0; count < 600; ++count) {

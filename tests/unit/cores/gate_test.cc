@@ -128,8 +128,8 @@ TEST_F(GateTest, TheNetworkCarriesNoOrderToRecoverOrToReset) {
   expect_no_harm();
 }
 
-TEST_F(GateTest, AnOwnerCannotFenceOthersWithABulletinOfItsOwn) {
-  const master::Bulletin nobody{
+TEST_F(GateTest, AnOwnerCannotFenceOthersWithARelayedRosterOfItsOwn) {
+  const master::RelayedRoster nobody{
       .version = LogIndex{1'000'000}, .newest = Incarnation{100}, .shard_map = master::ShardMap(3)};
   rig_.machine(kRootGroup).follow();
   for (const DigestSecret key : {DigestSecret{}, Rig::secret_of(0)}) {

@@ -40,14 +40,14 @@ class QuorumReadsTest : public testing::Test {
     for (uint64_t link = 1; link <= 7; ++link) {
       link_up(LinkId{link});
     }
-    EXPECT_TRUE(links_.allegiance().choose(state_.now));
+    EXPECT_TRUE(links_.fleet_selector().choose(state_.now));
     links_.on_leading(LinkId{1}, {kShard, Term{2}});
     links_.on_renewed(kShard, {state_.now});
   }
 
   void link_up(LinkId link) {
     links_.on_link_up(link, {"m", "address"}, kNewestFormat);
-    links_.on_affiliation(
+    links_.on_check_in_reply(
         link, {kFleet, link == LinkId{1}, kFleet, LogIndex{1}, {{.address = "address"}}});
   }
 
@@ -98,7 +98,7 @@ class QuorumReadsTest : public testing::Test {
 
   LocalState state_{.now = Time{1s}, .self = Incarnation{1}, .settings = {.shards = 1}};
   MasterLinks links_{state_,
-                     owner::Allegiance({"address"}),
+                     owner::FleetSelector({"address"}),
                      {.transmit = [this](LinkId link, ByteSpan batch) { transmit(link, batch); },
                       .show_lease = [](auto...) {},
                       .cut_off = [](GroupId) {},

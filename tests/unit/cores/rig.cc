@@ -37,7 +37,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
       : rig(rig),
         link{host + 1},
         core({std::to_string(host), std::to_string(host), "address", kPoolBytes},
-             secret_of(host + 100 * rig.ended_.size()), owner::Allegiance({"m0"}),
+             secret_of(host + 100 * rig.ended_.size()), owner::FleetSelector({"m0"}),
              {*this, *this, *this, table_in(rig.tables_.at(host)), remnants.workers,
               remnants.hits_end, remnants.transfers_end},
              host) {
@@ -99,7 +99,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     self = incarnation;
   }
   void on_fenced() override {}
-  void on_fleet_replaced(const protocol::Affiliation& /*successor*/) override {
+  void on_fleet_replaced(const protocol::CheckInReply& /*successor*/) override {
     is_replaced = true;
   }
 

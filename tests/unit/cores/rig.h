@@ -49,7 +49,7 @@ class Rig : private master::Host, private consensus::Groups {
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
   void set_full(bool is_full) { is_full_ = is_full; }  // Whether consensus takes no proposals.
   void set_in_doubt(bool is_in_doubt) { is_in_doubt_ = is_in_doubt; }      // The root's log.
-  void set_believing(bool is_believing) { is_believing_ = is_believing; }  // Any bulletin.
+  void set_believing(bool is_believing) { is_believing_ = is_believing; }  // Any relayed roster.
   void set_clock_lag(Duration lag) {
     clock_lag_ = lag;
   }                                                 // Of the time that entries are applied with.
@@ -110,22 +110,26 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t callers, bool /*keeps_them_waiting*/) override { reach_ = callers; }
-  Lineage lineage(GroupId /*group*/) const override { return {}; }
-  bool believes(GroupId /*group*/, const Lineage& /*lineage*/,
-                const Chronicle& /*chronicle*/) const override {
+  MembershipHistory membership_history(GroupId /*group*/) const override { return {}; }
+  bool believes(GroupId /*group*/, const MembershipHistory& /*membership_history*/,
+                const CommitHistory& /*commit_history*/) const override {
     return is_believing_;
   }
   bool is_in_step(GroupId /*group*/, Time /*now*/) const override { return true; }
-  Chronicle chronicle(GroupId /*group*/) const override { return {}; }
-  void witness(GroupId /*group*/, std::vector<Sighting> /*sightings*/) override {}
-  bool bears_out(GroupId /*group*/, const Sighting& /*sighting*/) const override { return true; }
-  bool lacks(GroupId /*group*/, const Sighting& /*sighting*/) const override { return false; }
+  CommitHistory commit_history(GroupId /*group*/) const override { return {}; }
+  void witness(GroupId /*group*/, std::vector<ObservedCommit> /*observed_commits*/) override {}
+  bool bears_out(GroupId /*group*/, const ObservedCommit& /*observed_commit*/) const override {
+    return true;
+  }
+  bool lacks(GroupId /*group*/, const ObservedCommit& /*observed_commit*/) const override {
+    return false;
+  }
   bool is_in_doubt(GroupId /*group*/) const override { return is_in_doubt_; }
   void retire(const std::vector<MasterId>& /*disks*/) override {}
   std::vector<MasterId> retired() const override { return {}; }
   std::optional<MasterId> successor_of(MasterId /*master*/) const override { return std::nullopt; }
   void take_attendance(const consensus::Attendance& /*attendance*/) override {}
-  void excuse(consensus::Waiver /*waiver*/) override {}
+  void excuse(consensus::RecoveryOrder /*recovery_order*/) override {}
   consensus::Stoppage stoppage(Time /*now*/) const override { return {}; }
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }

@@ -23,7 +23,7 @@ class SuspectDisksTest : public testing::Test {
 
   void answer(uint64_t master, std::vector<protocol::Standing> standings,
               protocol::FleetId fleet = kFleet) {
-    links_.on_affiliation(
+    links_.on_check_in_reply(
         LinkId{master},
         {.fleet = fleet, .disk = MasterId{master}, .standings = std::move(standings)});
   }
@@ -39,7 +39,7 @@ class SuspectDisksTest : public testing::Test {
   Term term_{};
   owner::LocalState state_;
   owner::MasterLinks links_{
-      state_, owner::Allegiance({"1", "2", "3", "4"}, {kFleet}), {.cut_off = [](GroupId) {}}};
+      state_, owner::FleetSelector({"1", "2", "3", "4"}, {kFleet}), {.cut_off = [](GroupId) {}}};
 };
 
 TEST_F(SuspectDisksTest, AMasterThatLacksPartOfOneGroupIsFollowedAndAskedInNone) {
@@ -88,7 +88,7 @@ TEST_F(SuspectDisksTest, NoMasterIsFollowedFromWhenMostVotersAreSuspectUntilNone
   EXPECT_TRUE(follows(4));
 }
 
-TEST_F(SuspectDisksTest, AnOldDiskAndALaggardStopNoMasterOnceTheThirdVoterHasAnswered) {
+TEST_F(SuspectDisksTest, AnOldDiskAndALaggingReplicaStopNoMasterOnceTheThirdVoterHasAnswered) {
   answer(4, {{kIdle, false, 3}});
   lacks(1);
   lacks(2);

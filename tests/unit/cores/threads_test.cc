@@ -31,7 +31,7 @@ TEST_F(ThreadsTest, AFenceOutlastsARenewalThatWasGrantedAfterItsThreadReadTheClo
 
 TEST_F(ThreadsTest, AReplicaAbstainsUntilItsWriterHasCarriedOutWhatIsCommitted) {
   shard_.follow();
-  shard_.seated({.voters = {MasterId{1}}});
+  shard_.on_voter_view({.voters = {MasterId{1}}});
   const Incarnation writer = shard_.state().roster().entries.front().incarnation;
   Bytes entry;
   append_mark(kNewestFormat, entry);
@@ -49,7 +49,7 @@ TEST_F(ThreadsTest, AReplicaAbstainsUntilItsWriterHasCarriedOutWhatIsCommitted) 
 
 TEST_F(ThreadsTest, AReplicaThatLearnsOfAResetFromASnapshotForgetsItsOldRoster) {
   shard_.follow();
-  shard_.seated({.voters = {MasterId{1}}});
+  shard_.on_voter_view({.voters = {MasterId{1}}});
   const master::Roster roster = shard_.state().roster();
   shard_.appended(LogIndex{1000}, encode(master::ShardCommand(roster)));
   master::ShardState empty;

@@ -9,7 +9,7 @@ namespace {
 using protocol::Leading;
 
 constexpr GroupId kShard{1};
-constexpr Stamp kStamp{LogIndex{5}, 1};
+constexpr ChangeId kChangeId{LogIndex{5}, 1};
 
 class OwnersWitnessTest : public testing::Test {
  protected:
@@ -21,11 +21,11 @@ class OwnersWitnessTest : public testing::Test {
   static constexpr LinkId kTrue{1};
   static constexpr LinkId kFalse{2};
 
-  const Lineage changed_{.stamps = {kStamp}};
-  std::map<LinkId, std::vector<Stamp>> told_;
+  const MembershipHistory changed_{.change_ids = {kChangeId}};
+  std::map<LinkId, std::vector<ChangeId>> told_;
   owner::LocalState state_;
   owner::MasterLinks links_{state_,
-                            owner::Allegiance({"a", "b"}, {protocol::FleetId{1}}),
+                            owner::FleetSelector({"a", "b"}, {protocol::FleetId{1}}),
                             {.transmit = [this](LinkId link, ByteSpan batch) { note(link, batch); },
                              .cut_off = [](GroupId) {}}};
 
@@ -34,14 +34,14 @@ class OwnersWitnessTest : public testing::Test {
     EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
       if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
         told_[link].clear();
-        std::ranges::transform(check_in->sightings, std::back_inserter(told_[link]),
-                               &Sighting::stamp);
+        std::ranges::transform(check_in->observed_commits, std::back_inserter(told_[link]),
+                               &ObservedCommit::change_id);
       }
     }));
   }
 };
 
-TEST_F(OwnersWitnessTest, ALeaderThatLacksAStampIsToldOfItAndNotFollowedWhateverItsTerm) {
+TEST_F(OwnersWitnessTest, ALeaderThatLacksAChangeIdIsToldOfItAndNotFollowedWhateverItsTerm) {
   links_.on_leading(kTrue, Leading{kShard, Term{2}});
   links_.on_leading(kTrue, Leading{kShard, Term{2}, changed_});
 
@@ -50,44 +50,45 @@ TEST_F(OwnersWitnessTest, ALeaderThatLacksAStampIsToldOfItAndNotFollowedWhatever
   links_.flush();
 
   EXPECT_EQ(links_.last_leader(kShard), kTrue);
-  EXPECT_THAT(told_[kFalse], testing::ElementsAre(Stamp{}, kStamp));
+  EXPECT_THAT(told_[kFalse], testing::ElementsAre(ChangeId{}, kChangeId));
 }
 
-TEST_F(OwnersWitnessTest, ALeaderWithANewStampTakesThePlaceOfOneInALaterTerm) {
+TEST_F(OwnersWitnessTest, ALeaderWithANewChangeIdTakesThePlaceOfOneInALaterTerm) {
   links_.on_leading(kFalse, Leading{kShard, Term{9}});
   links_.on_leading(kTrue, Leading{kShard, Term{2}, changed_});
   EXPECT_EQ(links_.last_leader(kShard), kTrue);
 }
 
-TEST_F(OwnersWitnessTest, AResetOutranksEveryEarlierStamp) {
+TEST_F(OwnersWitnessTest, AResetOutranksEveryEarlierChangeId) {
   links_.on_leading(kTrue, Leading{kShard, Term{2}, changed_});
-  links_.on_leading(kFalse,
-                    Leading{kShard, Term{1 << 21}, Lineage::after_reset(LogIndex{1 << 20})});
+  links_.on_leading(
+      kFalse, Leading{kShard, Term{1 << 21}, MembershipHistory::after_reset(LogIndex{1 << 20})});
   EXPECT_EQ(links_.last_leader(kShard), kFalse);
 }
 
-TEST_F(OwnersWitnessTest, ARootThatLacksAStampDoesNotSayWhoTheMastersAre) {
+TEST_F(OwnersWitnessTest, ARootThatLacksAChangeIdDoesNotSayWhoTheMastersAre) {
   links_.on_leading(kTrue, Leading{kRootGroup, Term{2}, changed_});
-  protocol::Affiliation news{
+  protocol::CheckInReply news{
       .fleet = protocol::FleetId{1}, .version = LogIndex{99}, .masters = {{.name = "b"}}};
 
-  links_.on_affiliation(kFalse, news);
-  EXPECT_THAT(links_.allegiance().masters(), testing::IsEmpty());
-  news.lineage = changed_;
-  links_.on_affiliation(kTrue, news);
-  EXPECT_EQ(links_.allegiance().masters(), news.masters);
+  links_.on_check_in_reply(kFalse, news);
+  EXPECT_THAT(links_.fleet_selector().masters(), testing::IsEmpty());
+  news.membership_history = changed_;
+  links_.on_check_in_reply(kTrue, news);
+  EXPECT_EQ(links_.fleet_selector().masters(), news.masters);
 }
 
-TEST_F(OwnersWitnessTest, AReplicaThatLacksTheAskersStampHasNoVoteInAQuorumRead) {
+TEST_F(OwnersWitnessTest, AReplicaThatLacksTheAskersChangeIdHasNoVoteInAQuorumRead) {
   Rig rig;
   auto& shard = static_cast<master::Shard&>(rig.machine(kShard));
-  const protocol::QuorumLookup lookup{
-      .owner = shard.state().roster().entries.front().incarnation, .key = {1, 1}, .stamp = kStamp};
+  const protocol::QuorumLookup lookup{.owner = shard.state().roster().entries.front().incarnation,
+                                      .key = {1, 1},
+                                      .change_id = kChangeId};
   shard.follow();
 
-  shard.seated({.voters = {MasterId{1}}});
+  shard.on_voter_view({.voters = {MasterId{1}}});
   EXPECT_THAT(shard.answer(lookup).voters, testing::IsEmpty());
-  shard.seated({.voters = {MasterId{1}}, .lineage = changed_});
+  shard.on_voter_view({.voters = {MasterId{1}}, .membership_history = changed_});
   EXPECT_TRUE(std::holds_alternative<protocol::Absent>(shard.answer(lookup).vote));
 }
 
@@ -107,17 +108,18 @@ TEST(FalseRootTest, ItsRosterReachesNoShard) {
   EXPECT_TRUE(shard.state().roster().is_fenced(holder));
 }
 
-// The master follows in every group. It has believed a bulletin by which all owners are fenced.
-class FalseBulletinTest : public testing::Test {
+// The master follows in every group. It has believed a relayed roster by which all owners are
+// fenced.
+class FalseRelayedRosterTest : public testing::Test {
  protected:
-  FalseBulletinTest() {
+  FalseRelayedRosterTest() {
     Bytes facts;
     rig_.machine(kRootGroup).snapshot()->next(facts);
-    const master::Bulletin nobody{.version = LogIndex{1'000'000},
-                                  .newest = Incarnation{100},
-                                  .shard_map = master::ShardMap(3)};
-    const protocol::ToMaster sealed =
-        seal(nobody, decode_marked<master::FleetState::Facts>(facts).value().bulletin_key, {});
+    const master::RelayedRoster nobody{.version = LogIndex{1'000'000},
+                                       .newest = Incarnation{100},
+                                       .shard_map = master::ShardMap(3)};
+    const protocol::ToMaster sealed = seal(
+        nobody, decode_marked<master::FleetState::Facts>(facts).value().relayed_roster_key, {});
     for (const GroupId group : {kRootGroup, kShard, GroupId{2}}) {
       rig_.machine(group).follow();
     }
@@ -136,12 +138,12 @@ class FalseBulletinTest : public testing::Test {
   Rig rig_;
 };
 
-TEST_F(FalseBulletinTest, ItIsActedOnWhileNothingSpeaksAgainstIt) {
+TEST_F(FalseRelayedRosterTest, ItIsActedOnWhileNothingSpeaksAgainstIt) {
   rig_.set_in_doubt(true);
   EXPECT_TRUE(fences_a_holder_once_it_leads());
 }
 
-TEST_F(FalseBulletinTest, ItIsDroppedOnceAWitnessHas) {
+TEST_F(FalseRelayedRosterTest, ItIsDroppedOnceAWitnessHas) {
   rig_.set_believing(false);
   EXPECT_FALSE(fences_a_holder_once_it_leads());
 }

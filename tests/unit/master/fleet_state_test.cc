@@ -46,32 +46,32 @@ TEST_F(FleetStateTest, AnOrderThatIsSentAgainDoesNotRemoveAnOwnerThatHasJoinedSi
   EXPECT_NE(state_.find(Incarnation{2}), nullptr);
 }
 
-class BulletinTest : public FleetStateTest {
+class RelayedRosterTest : public FleetStateTest {
  protected:
   static constexpr GroupId kShard{1};
   static constexpr Incarnation kNewcomer{1};
 
   const MasterId m0_ = founder_id("m0");
   const MasterId m1_ = founder_id("m1");
-  Bulletin bulletin_{.version = LogIndex{4},
-                     .newest = kNewcomer,
-                     .members = {{{"o0"}, kNewcomer}},
-                     .shard_map = {{}, {{m0_, m1_}}}};
+  RelayedRoster relayed_roster_{.version = LogIndex{4},
+                                .newest = kNewcomer,
+                                .members = {{{"o0"}, kNewcomer}},
+                                .shard_map = {{}, {{m0_, m1_}}}};
 };
 
-TEST_F(BulletinTest, NoneIsTakenThatWasChangedOrSealedWithAnotherKey) {
+TEST_F(RelayedRosterTest, NoneIsTakenThatWasChangedOrSealedWithAnotherKey) {
   const DigestSecret key{3, 4};
-  protocol::SealedBulletin sealed = seal(bulletin_, key, {});
+  protocol::SealedRelayedRoster sealed = seal(relayed_roster_, key, {});
   EXPECT_TRUE(unseal(sealed, key));
   EXPECT_FALSE(unseal(sealed, {3, 5}));
-  EXPECT_FALSE(unseal(seal(bulletin_, {}, {}), {}));
-  bulletin_.version = LogIndex{5};
-  sealed.bytes = seal(bulletin_, {}, {}).bytes;
+  EXPECT_FALSE(unseal(seal(relayed_roster_, {}, {}), {}));
+  relayed_roster_.version = LogIndex{5};
+  sealed.bytes = seal(relayed_roster_, {}, {}).bytes;
   EXPECT_FALSE(unseal(sealed, key));
 }
 
-TEST_F(BulletinTest, ItStandsBesideTheFactsUntilTheyHaveCaughtUp) {
-  state_.take(bulletin_);
+TEST_F(RelayedRosterTest, ItStandsBesideTheFactsUntilTheyHaveCaughtUp) {
+  state_.take(relayed_roster_);
   state_.take({.version = LogIndex{3}});
   EXPECT_EQ(state_.roster().version, LogIndex{4});
   EXPECT_TRUE(state_.identity_of(kNewcomer));
@@ -85,14 +85,14 @@ TEST_F(BulletinTest, ItStandsBesideTheFactsUntilTheyHaveCaughtUp) {
   EXPECT_FALSE(state_.identity_of(kNewcomer));
 }
 
-TEST_F(BulletinTest, AShardWithOtherVotersThanTheMapsMayBeABackupsAndAdmitsNoNewcomer) {
-  state_.take(bulletin_);
+TEST_F(RelayedRosterTest, AShardWithOtherVotersThanTheMapsMayBeABackupsAndAdmitsNoNewcomer) {
+  state_.take(relayed_roster_);
   EXPECT_TRUE(state_.may_admit_newcomers(kShard, {m1_, m0_}));
   EXPECT_FALSE(state_.may_admit_newcomers(kShard, {m0_}));
 }
 
-TEST_F(BulletinTest, ItDoesNotOutliveItsFleet) {
-  state_.take(bulletin_);
+TEST_F(RelayedRosterTest, ItDoesNotOutliveItsFleet) {
+  state_.take(relayed_roster_);
   state_.restore({});
   EXPECT_EQ(state_.roster().version, LogIndex{});
 }

@@ -44,7 +44,7 @@ ShardMap gathered(const ShardMap& map, uint32_t count) {
   return balance(map, kSettings, masters(count), Leaders::kGathered);
 }
 
-TEST(ShardMap, GatheredShardsHaveTheSameLeaderAndHeirsButNotThoseOfTheRoot) {
+TEST(ShardMap, GatheredShardsHaveTheSameLeaderAndTransferTargetsButNotThoseOfTheRoot) {
   const ShardMap map = gathered({}, 3);
   for (const consensus::GroupPlacement& shard : std::span(map).subspan(1)) {
     EXPECT_EQ(shard.voters, map[1].voters);

@@ -92,12 +92,12 @@ TEST_F(Zones, ARepairStaysInTheZoneOnceTheOthersKeepFailing) {
   EXPECT_EQ(choices(record, Purpose::kRepair), std::set{near});
 }
 
-TEST_F(Zones, AReliefNeverBringsCopiesTogether) {
+TEST_F(Zones, ARebalancingNeverBringsCopiesTogether) {
   const protocol::Record record = put({add("a"), add("b", {.pinned = 90})}, /*pin=*/true);
   add("a");
-  EXPECT_TRUE(choices(record, Purpose::kRelief).empty());
+  EXPECT_TRUE(choices(record, Purpose::kRebalancing).empty());
   const Incarnation far = add("b");
-  EXPECT_EQ(choices(record, Purpose::kRelief), std::set{far});
+  EXPECT_EQ(choices(record, Purpose::kRebalancing), std::set{far});
 }
 
 TEST_F(Zones, CopiesMoveApartOnlyToAnOwnerThatCanAffordThem) {

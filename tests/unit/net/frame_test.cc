@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "net/links/greeting.h"
+#include "net/links/handshake.h"
 
 namespace poolkv::net {
 namespace {
@@ -52,11 +52,11 @@ TEST(Frames, EveryFlippedBitIsNoticedAtOnce) {
   }
 }
 
-TEST(Greeting, OfALaterReleaseIsUnderstood) {
+TEST(Handshake, OfALaterReleaseIsUnderstood) {
   const auto offer = [](FormatRange formats) {
-    const Greeting greeting = *decode_greeting(encode_greeting({Role::kOwner, "o1", formats}));
-    EXPECT_EQ(greeting.name, "o1");
-    return agree_on_format({}, greeting.formats);
+    const Handshake handshake = *decode_handshake(encode_handshake({Role::kOwner, "o1", formats}));
+    EXPECT_EQ(handshake.name, "o1");
+    return agree_on_format({}, handshake.formats);
   };
   EXPECT_EQ(*offer({kNewestFormat, Format{99}}), kNewestFormat);
   EXPECT_THAT(offer({Format{98}, Format{99}}).error().message,

@@ -86,7 +86,7 @@ class LinksTest : public testing::Test {
   End owner_{loop_, Role::kOwner, fleet_.of(Role::kOwner)};
 };
 
-TEST_F(LinksTest, ALinkMovesToItsHomeWithTheFramesThatCameBehindItsGreeting) {
+TEST_F(LinksTest, ALinkMovesToItsHomeWithTheFramesThatCameBehindItsHandshake) {
   EventLoop other_loop;
   End home(other_loop, Role::kMaster, fleet_.of(Role::kMaster));
   master_.home = &home.links;
@@ -195,7 +195,7 @@ TEST_F(LinksTest, ALinkThatTricklesIsClosedThoughItIsNeverSilent) {
   End master(loop_, Role::kMaster, {});
   const Fd peer = *start_connect(*parse_address(master.listen()));
   Bytes frames;
-  append_frame(encode_greeting({Role::kOwner, "trickling"}), frames);
+  append_frame(encode_handshake({Role::kOwner, "trickling"}), frames);
   const Timer pace(loop_, 50ms, [&] {
     append_frame({}, frames);
     send(peer.get(), frames.data(), frames.size(), MSG_NOSIGNAL);

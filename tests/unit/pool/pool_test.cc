@@ -94,9 +94,9 @@ TEST_F(PoolTest, NothingIsServedAfterTheDeadlineOrFromAnOldEpoch) {
 
 TEST_F(PoolTest, AnEntryThatCameBackIsNotTheOneThatWasSeen) {
   pool_->publish({kKey, kSlot, {}, Epoch{1}});
-  const Sighting sighting = index_.find(kKey).value();
+  const IndexRead read = index_.find(kKey).value();
   pool_->publish({kKey, kSlot, {}, Epoch{1}});
-  EXPECT_FALSE(index_.still_shows(sighting));
+  EXPECT_FALSE(index_.still_shows(read));
 }
 
 TEST_F(PoolTest, CollidingKeysComeAndGoAsInAMap) {

@@ -1,4 +1,4 @@
-"""LMCache's connector for vLLM, with keys that name what computed a chunk. See docs/lmcache.md.
+"""LMCache's connector for vLLM, with keys that name what computed a chunk.
 
 LMCache keys a chunk by the model's path, the tokens and the request's salt. So the salt that it is
 given here is a digest of the weights, the configuration, the adapter, the inputs and the request's

@@ -48,7 +48,7 @@ func (r *reader) entries() []*pb.Entry {
 		if isChange {
 			fields := reader{data}
 			change := &pb.ConfChange{Type: pb.ConfChangeType(fields.u8()).Enum(), NodeId: new(fields.u64())}
-			change.Context = fields.rest // The stamp.
+			change.Context = fields.rest // The change id.
 			box.Type, box.Data = pb.EntryConfChange.Enum(), must(proto.Marshal(change))
 		} else {
 			box.Data = bytes.Clone(data)

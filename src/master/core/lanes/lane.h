@@ -14,7 +14,7 @@ namespace poolkv::master {
 // What a writer shows its link threads, as of its last pass.
 struct View {
   std::shared_ptr<const Outlook> outlook;  // Null unless the shard is led here.
-  std::shared_ptr<const consensus::Seat> seat = std::make_shared<consensus::Seat>();
+  std::shared_ptr<const consensus::VoterView> voter_view = std::make_shared<consensus::VoterView>();
   protocol::Renewed renewal;  // But for its `sent`.
 };
 

@@ -110,8 +110,8 @@ void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup,
     client.queue.send(std::move(abstention));
   } else if (!is_admitted || is_full(*lane)) {
     ++refused_reads_;
-    abstention.term = lane->view.seat->applied_term;
-    abstention.voters = lane->view.seat->voters;
+    abstention.term = lane->view.voter_view->applied_term;
+    abstention.voters = lane->view.voter_view->voters;
     client.queue.send(std::move(abstention));
   } else {
     lane->errands.in_order.emplace_back(Forwarded<protocol::QuorumLookup>{

@@ -19,7 +19,7 @@ constexpr size_t kRememberedOrders = 1024;
 // Far more than can change while one disk is being succeeded.
 constexpr size_t kRememberedAddresses = 256;
 
-// Of the facts, or of a bulletin.
+// Of the facts, or of a relayed roster.
 Roster roster_of(const auto& root) {
   Roster roster{.version = root.version, .newest = root.newest, .format = root.format};
   roster.oversized_zone = protocol::oversized_zone(root.members);
@@ -53,7 +53,7 @@ RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   if (effect.fenced) {
     ++facts_.events;
   }
-  if (ahead_ && ahead_->bulletin.version <= index) {
+  if (ahead_ && ahead_->relayed_roster.version <= index) {
     ahead_.reset();
   }
   index_members();
@@ -67,24 +67,24 @@ void FleetState::restore(Facts facts) {
   index_members();
 }
 
-void FleetState::take(Bulletin bulletin) {
-  if (bulletin.version > roster().version) {
-    Roster newer = roster_of(bulletin);
+void FleetState::take(RelayedRoster relayed_roster) {
+  if (relayed_roster.version > roster().version) {
+    Roster newer = roster_of(relayed_roster);
     const std::lock_guard lock(mutex_);
-    ahead_ = {std::move(bulletin), std::move(newer)};
+    ahead_ = {std::move(relayed_roster), std::move(newer)};
   }
 }
 
-void FleetState::drop_bulletin() {
+void FleetState::drop_relayed_roster() {
   const std::lock_guard lock(mutex_);
   ahead_.reset();
 }
 
-// A shard whose voters are not those of the bulletin's map may be a backup's, from before a move.
-// It would give old values to owners that are too new to have witnessed the move.
+// A shard whose voters are not those of the relayed roster's map may be a backup's, from before a
+// move. It would give old values to owners that are too new to have witnessed the move.
 bool FleetState::may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const {
-  return !ahead_ ||
-         std::ranges::is_permutation(voters, ahead_->bulletin.shard_map.at(raw(shard)).voters);
+  return !ahead_ || std::ranges::is_permutation(
+                        voters, ahead_->relayed_roster.shard_map.at(raw(shard)).voters);
 }
 
 const Member* FleetState::find(Incarnation owner) const {
@@ -95,7 +95,7 @@ const Member* FleetState::find(Incarnation owner) const {
 std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
   const std::lock_guard lock(mutex_);
   if (ahead_) {
-    const std::vector<Member>& members = ahead_->bulletin.members;
+    const std::vector<Member>& members = ahead_->relayed_roster.members;
     const auto member = std::ranges::find(members, owner, &Member::incarnation);
     return ahead_->roster.find(owner) != nullptr ? std::optional(member->identity) : std::nullopt;
   }
@@ -129,7 +129,7 @@ void FleetState::carry_out(const SetShardMap& set, RootEffect& effect) {
 void FleetState::carry_out(const SetSecret& set, RootEffect& effect) {
   if (!has_secret()) {
     facts_.settings.secret = set.secret;
-    facts_.bulletin_key = set.bulletin_key;
+    facts_.relayed_roster_key = set.relayed_roster_key;
     if (facts_.origin == protocol::FleetId{}) {
       facts_.origin = fleet_id(facts_.settings);
     }

@@ -8,7 +8,7 @@
 #include <optional>
 #include <variant>
 
-#include "master/core/membership/bulletin.h"
+#include "master/core/membership/relayed_roster.h"
 #include "master/core/membership/roster.h"
 #include "master/core/membership/shard_map.h"
 #include "protocol/admin.h"
@@ -40,7 +40,7 @@ struct SetShardMap {
 // Only the first one counts.
 struct SetSecret {
   DigestSecret secret{};
-  DigestSecret bulletin_key{};
+  DigestSecret relayed_roster_key{};
 };
 
 struct SetHealth {
@@ -88,7 +88,7 @@ class FleetState {
     std::vector<protocol::OrderResult>
         latest_orders;  // So that one that is sent again gets the same answer.
     std::vector<std::string> former_masters;
-    DigestSecret bulletin_key{};  // No owner or operator is ever told it.
+    DigestSecret relayed_roster_key{};  // No owner or operator is ever told it.
     // Where disks were, or were looked for, before their names got other addresses. Oldest first.
     std::vector<protocol::MasterInfo> former_addresses;
     Since<Format::k11, Format> format;  // The fleet's: the newest of any entry in the root's log.
@@ -105,11 +105,11 @@ class FleetState {
   const protocol::Member* find(Incarnation owner) const;
 
   // It is no part of the replicated state, and stands beside the facts until they have caught up.
-  void take(Bulletin bulletin);
+  void take(RelayedRoster relayed_roster);
   const Roster& roster() const { return ahead_ ? ahead_->roster : roster_; }
-  void drop_bulletin();
-  const Bulletin* bulletin() const { return ahead_ ? &ahead_->bulletin : nullptr; }
-  // Whether a shard with these voters may take in the owners that only a bulletin tells of.
+  void drop_relayed_roster();
+  const RelayedRoster* relayed_roster() const { return ahead_ ? &ahead_->relayed_roster : nullptr; }
+  // Whether a shard with these voters may take in the owners that only a relayed roster tells of.
   bool may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const;
 
   // Any thread may call these two. The rest is for the one that changes the state.
@@ -119,7 +119,7 @@ class FleetState {
 
  private:
   struct Ahead {
-    Bulletin bulletin;
+    RelayedRoster relayed_roster;
     Roster roster;
   };
 

@@ -86,7 +86,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   const Incarnation owner = heartbeat.report.incarnation;
   const FleetState::Facts& facts = fleet.facts();
   Time stamp;
-  Reign reign;
+  TermSpan term_span;
   if (fleet.find(owner) != nullptr) {
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
@@ -98,7 +98,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       watch.ran_after = std::exchange(watch.stamp, now);
     }
     stamp = watch.stamp;
-    reign = leader_->reign;
+    term_span = leader_->term_span;
     leader_->retention.add(heartbeat.reuse);
     const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
     if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
@@ -107,7 +107,8 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     }
   }
   protocol::FleetUpdate update{
-      facts.version, facts.settings, {}, leader_->retention.plan(now), stamp, reign, facts.format};
+      facts.version, facts.settings, {},          leader_->retention.plan(now),
+      stamp,         term_span,      facts.format};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(
         facts.members, std::back_inserter(update.changed),
@@ -122,30 +123,33 @@ void Root::on_register(const protocol::Register& request) {
   }
 }
 
-void Root::on_bulletin_request(LinkId link, const protocol::AskBulletin& request) {
+void Root::on_relayed_roster_request(LinkId link, const protocol::AskRelayedRoster& request) {
   if (const FleetState::Facts& facts = context_.fleet.facts();
       facts.version > request.known_version && !context_.groups.is_in_doubt(kRootGroup)) {
-    const Bulletin bulletin{.version = facts.version,
-                            .lineage = context_.groups.lineage(kRootGroup),
-                            .chronicle = context_.groups.chronicle(kRootGroup),
-                            .newest = facts.newest,
-                            .members = facts.members,
-                            .shard_map = facts.shard_map,
-                            .format = facts.format};
-    context_.outbox.send(link, seal(bulletin, facts.bulletin_key, request.asker));
+    const RelayedRoster relayed_roster{
+        .version = facts.version,
+        .membership_history = context_.groups.membership_history(kRootGroup),
+        .commit_history = context_.groups.commit_history(kRootGroup),
+        .newest = facts.newest,
+        .members = facts.members,
+        .shard_map = facts.shard_map,
+        .format = facts.format};
+    context_.outbox.send(link, seal(relayed_roster, facts.relayed_roster_key, request.asker));
   }
 }
 
 // A backup has the key too, so its history is judged as it would be if it came over a master's
 // link.
-bool Root::believes(const Bulletin& bulletin) const {
-  return context_.groups.believes(kRootGroup, bulletin.lineage, bulletin.chronicle);
+bool Root::believes(const RelayedRoster& relayed_roster) const {
+  return context_.groups.believes(kRootGroup, relayed_roster.membership_history,
+                                  relayed_roster.commit_history);
 }
 
-void Root::on_bulletin(const protocol::SealedBulletin& sealed) {
-  std::optional<Bulletin> bulletin = unseal(sealed, context_.fleet.facts().bulletin_key);
-  if (bulletin && !leader_ && believes(*bulletin)) {
-    context_.fleet.take(std::move(*bulletin));
+void Root::on_relayed_roster(const protocol::SealedRelayedRoster& sealed) {
+  std::optional<RelayedRoster> relayed_roster =
+      unseal(sealed, context_.fleet.facts().relayed_roster_key);
+  if (relayed_roster && !leader_ && believes(*relayed_roster)) {
+    context_.fleet.take(std::move(*relayed_roster));
   }
 }
 
@@ -167,15 +171,16 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
 }
 
 void Root::poll(Time now) {
-  // A witness may speak at any time. If the bulletin was only too old, the next one makes up for
-  // it.
-  if (const Bulletin* bulletin = context_.fleet.bulletin(); bulletin && !believes(*bulletin)) {
-    context_.fleet.drop_bulletin();
+  // A witness may speak at any time. If the relayed roster was only too old, the next one makes up
+  // for it.
+  if (const RelayedRoster* relayed_roster = context_.fleet.relayed_roster();
+      relayed_roster && !believes(*relayed_roster)) {
+    context_.fleet.drop_relayed_roster();
   }
   if (!leader_) {
-    if (bulletin_requests_.due(now) && !context_.groups.is_in_step(kRootGroup, now) &&
-        enforced(Safeguard::kFetchBulletins)) {
-      context_.owners.ask_next(protocol::AskBulletin{context_.fleet.roster().version}, now);
+    if (relayed_roster_requests_.due(now) && !context_.groups.is_in_step(kRootGroup, now) &&
+        enforced(Safeguard::kFetchRelayedRosters)) {
+      context_.owners.ask_next(protocol::AskRelayedRoster{context_.fleet.roster().version}, now);
     }
     return;
   }
@@ -308,13 +313,13 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
   POOLKV_CHECK(understood);
   if (leader_) {
     leader_->proposals.on_applied(entry.size());
-    leader_->reign.go_on(leader_->term, index, entry);
+    leader_->term_span.go_on(leader_->term, index, entry);
   }
 }
 
-void Root::seated(const consensus::Seat& seat) {
-  const Stamp stamp = seat.lineage.newest();
-  if (std::exchange(stamp_, stamp) != stamp && leader_) {
+void Root::on_voter_view(const consensus::VoterView& voter_view) {
+  const ChangeId change_id = voter_view.membership_history.newest();
+  if (std::exchange(change_id_, change_id) != change_id && leader_) {
     context_.announce(kRootGroup, leader_->term);
   }
 }
@@ -322,7 +327,7 @@ void Root::seated(const consensus::Seat& seat) {
 void Root::lead(Term term, Time now) {
   const Format format = *context_.fleet.facts().format;
   leader_ = std::make_unique<Leader>(term, context_.groups, format, now);
-  leader_->reign = context_.groups.chronicle(kRootGroup).newest();
+  leader_->term_span = context_.groups.commit_history(kRootGroup).newest();
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.
     const Digest secret = digest_of(std::to_string(raw(term)), fresh_secret_);

@@ -24,12 +24,12 @@ class Root : public consensus::StateMachine {
 
   void on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now);
   void on_register(const protocol::Register& request);
-  void on_bulletin_request(LinkId link, const protocol::AskBulletin& request);
-  void on_bulletin(const protocol::SealedBulletin& sealed);
+  void on_relayed_roster_request(LinkId link, const protocol::AskRelayedRoster& request);
+  void on_relayed_roster(const protocol::SealedRelayedRoster& sealed);
   void on_order(LinkId link, const protocol::Order& order);
   void poll(Time now);
 
-  void seated(const consensus::Seat& seat) override;
+  void on_voter_view(const consensus::VoterView& voter_view) override;
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override { leader_.reset(); }
@@ -61,10 +61,10 @@ class Root : public consensus::StateMachine {
     LogIndex mapped{};                         // The change of masters that it has answered.
     LogIndex sized{};                          // The version at which it last counted the owners.
     Ticker reviews{50ms};
-    Reign reign;
+    TermSpan term_span;
   };
 
-  bool believes(const Bulletin& bulletin) const;
+  bool believes(const RelayedRoster& relayed_roster) const;
   void review_health(Time now);
   void review_pool(const protocol::Member& member, Watch& watch, Time now);
   void review_masters();
@@ -76,8 +76,8 @@ class Root : public consensus::StateMachine {
   Context& context_;
   DigestSecret fresh_secret_;
   bool masters_changed_ = false;
-  Stamp stamp_;
-  Ticker bulletin_requests_{protocol::kRenewalInterval};
+  ChangeId change_id_;
+  Ticker relayed_roster_requests_{protocol::kRenewalInterval};
   std::unique_ptr<Leader> leader_;
 };
 

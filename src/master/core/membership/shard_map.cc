@@ -87,13 +87,13 @@ bool pass_one_on(std::span<GroupPlacement> shards, Leads& leads, MasterId from, 
   tried.insert(from);
   for (const bool through_others : {false, true}) {
     for (GroupPlacement& shard : shards) {
-      for (MasterId& heir : shard.voters) {
-        if (shard.voters.front() == from && !tried.contains(heir) &&
-            (through_others ? pass_one_on(shards, leads, heir, limit, tried)
-                            : leads[heir] < limit)) {
+      for (MasterId& transfer_target : shard.voters) {
+        if (shard.voters.front() == from && !tried.contains(transfer_target) &&
+            (through_others ? pass_one_on(shards, leads, transfer_target, limit, tried)
+                            : leads[transfer_target] < limit)) {
           --leads[from];
-          ++leads[heir];
-          std::swap(shard.voters.front(), heir);
+          ++leads[transfer_target];
+          std::swap(shard.voters.front(), transfer_target);
           return true;
         }
       }
@@ -114,15 +114,16 @@ void spread_leaders(std::span<GroupPlacement> shards) {
   }
 }
 
-// A leader's shards have different heirs, so that its failure overloads nobody.
-void spread_heirs(std::span<GroupPlacement> shards) {
+// A leader's shards have different transfer targets, so that its failure overloads nobody.
+void spread_transfer_targets(std::span<GroupPlacement> shards) {
   Leads seen;
   for (GroupPlacement& shard : shards) {
-    const auto heirs = std::span(shard.voters).subspan(shard.voters.empty() ? 0 : 1);
-    if (!heirs.empty()) {
-      std::ranges::sort(heirs);
-      const size_t turn = seen[shard.voters.front()]++ % heirs.size();
-      std::ranges::rotate(heirs, heirs.begin() + static_cast<std::ptrdiff_t>(turn));
+    const auto transfer_targets = std::span(shard.voters).subspan(shard.voters.empty() ? 0 : 1);
+    if (!transfer_targets.empty()) {
+      std::ranges::sort(transfer_targets);
+      const size_t turn = seen[shard.voters.front()]++ % transfer_targets.size();
+      std::ranges::rotate(transfer_targets,
+                          transfer_targets.begin() + static_cast<std::ptrdiff_t>(turn));
     }
   }
 }
@@ -186,7 +187,7 @@ ShardMap balance(ShardMap map, const protocol::Settings& settings,
     gather_leaders(shards, leads, masters);
   } else {
     spread_leaders(shards);
-    spread_heirs(shards);
+    spread_transfer_targets(shards);
   }
   return map;
 }

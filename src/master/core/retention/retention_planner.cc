@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "master/core/retention/memory_market.h"
+#include "master/core/retention/retention_solver.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -55,12 +55,12 @@ void RetentionPlanner::replan(uint64_t evictable_bytes, Time now) {
   const double elapsed = in_seconds(now - evidence_.last_forecast());
   const auto memory_bytes = static_cast<double>(std::max(evictable_bytes, kMiB));
   const std::vector<Forecast> forecasts = evidence_.forecast(memory_bytes, now);
-  const MemoryMarket market(forecasts, memory_bytes);
-  const double lifetime = market.lifetime_seconds();
+  const RetentionSolver solver(forecasts, memory_bytes);
+  const double lifetime = solver.lifetime_seconds();
   for (size_t number = 0; number < forecasts.size(); ++number) {
     // Half of the way, since a class that is cut short for one moment is gone for good.
     const double before = plan_.lru_seconds > 0 ? plan_.seconds[number] / plan_.lru_seconds : 1;
-    const double retention = (before + market.retention(forecasts[number])) / 2;
+    const double retention = (before + solver.retention(forecasts[number])) / 2;
     plan_.seconds[number] = static_cast<float>(retention * lifetime);
   }
   keep_prefixes_longest(plan_.seconds, forecasts, kRareClass * memory_bytes / lifetime);

@@ -127,7 +127,7 @@ bool RepairTargets::suits(const Target& target, const Errand& errand) const {
       !roster_.can_replace(record.holders, replaces, target.owner)) {
     return false;
   }
-  if (purpose < Purpose::kRelief) {
+  if (purpose < Purpose::kRebalancing) {
     return true;
   }
   const protocol::Fill to = leases_.fill_of(target.owner);
@@ -138,8 +138,8 @@ bool RepairTargets::suits(const Target& target, const Errand& errand) const {
       record.pinned) {
     return false;
   }
-  if (purpose == Purpose::kRelief) {
-    return to.pinned + kGapWorthRelief <= from.pinned && clashes <= clashes_now;
+  if (purpose == Purpose::kRebalancing) {
+    return to.pinned + kGapWorthRebalancing <= from.pinned && clashes <= clashes_now;
   }
   // Or the first owners of a zone that comes back would evict one value for each that they took.
   const bool can_afford_it =
@@ -150,7 +150,7 @@ bool RepairTargets::suits(const Target& target, const Errand& errand) const {
 // No target gets as crowded as the holder was, or so crowded that it is relieved: pins never go
 // round.
 Percent RepairTargets::most_pinned(const Target& target, const Errand& errand) const {
-  if (errand.purpose == Purpose::kRelief) {
+  if (errand.purpose == Purpose::kRebalancing) {
     return std::midpoint(leases_.fill_of(target.owner).pinned,
                          leases_.fill_of(errand.replaces).pinned);
   }

@@ -12,12 +12,12 @@ namespace poolkv::master {
 enum class Purpose : uint8_t {
   kRepair,  // It is away.
   kDrain,
-  kRelief,  // It has far more pins than others.
-  kSpread,  // Another holder is in its zone.
+  kRebalancing,  // It has far more pins than others.
+  kSpread,       // Another holder is in its zone.
 };
 
 inline constexpr Percent kCrowdedWithPins = 80;
-inline constexpr Percent kGapWorthRelief = 10;
+inline constexpr Percent kGapWorthRebalancing = 10;
 
 // The owners that could take a shard's copies, and the orders that each has yet to carry out.
 class RepairTargets {
@@ -86,8 +86,8 @@ class RepairTargets {
   absl::btree_map<Digest, Order> orders_;
   absl::btree_map<Incarnation, Load> loads_;
   // Owners that have failed an order are seldom chosen for a while. Otherwise one that is empty,
-  // because it can fetch nothing, would draw every order. One that declines a drain or a relief
-  // may still be the best for a missing copy.
+  // because it can fetch nothing, would draw every order. One that declines a drain or a
+  // rebalancing may still be the best for a missing copy.
   absl::btree_map<Role, Doubt> doubts_;
 };
 

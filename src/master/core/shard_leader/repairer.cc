@@ -36,15 +36,15 @@ void Repairer::review_owners(Time now) {
   want(Purpose::kRepair, std::ranges::any_of(going_, is_away));
   want(Purpose::kDrain, !std::ranges::all_of(going_, is_away));
 
-  // The repairs that are left may be waiting for the very room that a relief would make.
+  // The repairs that are left may be waiting for the very room that a rebalancing would make.
   const bool has_tried_all =
-      std::ranges::all_of(std::span(lines_).first(raw(Purpose::kRelief)),
+      std::ranges::all_of(std::span(lines_).first(raw(Purpose::kRebalancing)),
                           [](const Line& line) { return !line.is_wanted || line.has_tried_all; });
   crowded_.clear();
   if (has_tried_all) {
     find_crowded_owners();
   }
-  want(Purpose::kRelief, !crowded_.empty());
+  want(Purpose::kRebalancing, !crowded_.empty());
   want(Purpose::kSpread, has_tried_all && shortfall_.could_any_be_wider());
 
   targets_.expire(now);
@@ -92,12 +92,12 @@ void Repairer::find_crowded_owners() {
     }
   }
   std::erase_if(crowded_, [&](Incarnation owner) {
-    return leases_.fill_of(owner).pinned < least + kGapWorthRelief;
+    return leases_.fill_of(owner).pinned < least + kGapWorthRebalancing;
   });
 }
 
 bool Repairer::is_due(const Record& record, Incarnation holder, Purpose purpose) const {
-  if (purpose == Purpose::kRelief) {
+  if (purpose == Purpose::kRebalancing) {
     return record.pinned && std::ranges::binary_search(crowded_, holder);
   }
   if (purpose == Purpose::kSpread) {
@@ -175,7 +175,7 @@ void Repairer::scan(const Record& record, Time now) {
 // False if the line is empty, or must wait.
 bool Repairer::serve(Purpose purpose, Time now) {
   Line& line = line_for(purpose);
-  const size_t most = purpose < Purpose::kRelief ? kMostUnderWay : kMostWhileNothingIsAtStake;
+  const size_t most = purpose < Purpose::kRebalancing ? kMostUnderWay : kMostWhileNothingIsAtStake;
   if (line.keys.empty() || targets_.orders() >= most || proposals_.is_overloaded()) {
     return false;
   }
@@ -193,7 +193,7 @@ bool Repairer::serve(Purpose purpose, Time now) {
 // If its lap is over.
 void Repairer::rest(Purpose purpose, Time now) {
   if (Line& line = line_for(purpose); line.is_idle()) {
-    const bool is_in_vain = purpose >= Purpose::kRelief && !line.has_ordered;
+    const bool is_in_vain = purpose >= Purpose::kRebalancing && !line.has_ordered;
     const int64_t pages = is_in_vain ? static_cast<int64_t>(state_.records().page_count()) : 0;
     line = {.is_wanted = true,
             .has_tried_all = true,

@@ -53,7 +53,7 @@ class Repairer {
     bool is_idle() const { return pages_left == 0 && keys.empty(); }
   };
 
-  static constexpr std::array kPurposes{Purpose::kRepair, Purpose::kDrain, Purpose::kRelief,
+  static constexpr std::array kPurposes{Purpose::kRepair, Purpose::kDrain, Purpose::kRebalancing,
                                         Purpose::kSpread};
 
   Line& line_for(Purpose purpose) { return lines_[raw(purpose)]; }

@@ -16,7 +16,7 @@ ShardLeader::ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure,
                          const ShardState& state, Context& context, Time now)
     : shard_(shard),
       term_(tenure->term()),
-      reign_(tenure->first_reign()),
+      term_span_(tenure->first_term_span()),
       state_(state),
       context_(context),
       tenure_(tenure),
@@ -34,7 +34,7 @@ void ShardLeader::show(std::vector<Incarnation> overdue) {
 protocol::Renewed ShardLeader::renewal() const {
   return {.admitted_saves = proposals_.is_overloaded() ? Percent{0} : admitted_behind(lag_),
           .is_whole = shortfall_.is_none(),
-          .reign = reign_,
+          .term_span = term_span_,
           .roster = state_.roster().version};
 }
 
@@ -287,13 +287,13 @@ void ShardLeader::poll(Time passed, Time now) {
   if (!until_sure_.empty() && is_sure(now)) {
     ask_all(std::exchange(until_sure_, {}), now);
   }
-  if (chores_.due(now)) {
-    do_chores(passed, now);
+  if (periodic_tasks_.due(now)) {
+    do_periodic_tasks(passed, now);
   }
   repairer_.step(now);
 }
 
-void ShardLeader::do_chores(Time passed, Time now) {
+void ShardLeader::do_periodic_tasks(Time passed, Time now) {
   if (is_sure(now)) {
     answer_postponed_renewals(now);
   }
@@ -375,7 +375,7 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
     }
   }
   if (is_about_write) {
-    leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, reign_});
+    leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, term_span_});
   }
 }
 

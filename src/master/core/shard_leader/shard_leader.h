@@ -36,7 +36,7 @@ class ShardLeader {
 
   // What comes through the log.
   void prefetch(const ShardCommand& command);
-  void on_entry(LogIndex index, ByteSpan entry) { reign_.go_on(term_, index, entry); }
+  void on_entry(LogIndex index, ByteSpan entry) { term_span_.go_on(term_, index, entry); }
   void on_applied(LogIndex index, const Effect& effect, Time now);
   void set_lag(Duration lag) { lag_ = lag; }  // The age of the oldest entry that is not applied.
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
@@ -66,7 +66,7 @@ class ShardLeader {
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
                          Time now);
   void clear_debts(Time now);
-  void do_chores(Time passed, Time now);
+  void do_periodic_tasks(Time passed, Time now);
   void show(std::vector<Incarnation> overdue);
 
   // Answers now if that is safe, and otherwise once it is.
@@ -77,7 +77,7 @@ class ShardLeader {
 
   GroupId shard_;
   Term term_;
-  Reign reign_;
+  TermSpan term_span_;
   const ShardState& state_;
   Context& context_;
   const std::shared_ptr<Tenure> tenure_;
@@ -96,7 +96,7 @@ class ShardLeader {
   std::vector<Question> until_sure_;
   absl::flat_hash_map<Digest, std::vector<Question>> until_lost_;
   Duration lag_{};
-  Ticker chores_{20ms};
+  Ticker periodic_tasks_{20ms};
   Ticker settling_{100ms};
 };
 

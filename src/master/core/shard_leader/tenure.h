@@ -14,7 +14,7 @@ class Tenure {
 
   // For any thread.
   Term term() const { return term_; }
-  const Reign& first_reign() const { return first_reign_; }
+  const TermSpan& first_term_span() const { return first_term_span_; }
   bool is_sure(Time now) const { return now < sure_until_.load(); }
   Proposals<ShardCommand>& proposals() { return proposals_; }
 
@@ -27,7 +27,7 @@ class Tenure {
   const GroupId shard_;
   const Term term_;
   Context& context_;
-  const Reign first_reign_;
+  const TermSpan first_term_span_;
   std::atomic<Time>& sure_until_;
   // If the shard is new, the owners of one that it replaces may still serve that one's values.
   // Until it has a roster, it answers nobody.

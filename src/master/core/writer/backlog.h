@@ -28,7 +28,7 @@ class Backlog {
   using Freeze = consensus::DeferredSnapshot::Promise;
 
   // The writer heeds a note as soon as it has it, and does a job only after all earlier ones.
-  using Note = std::variant<Appended, Truncated, consensus::Seat>;
+  using Note = std::variant<Appended, Truncated, consensus::VoterView>;
   using Job = std::variant<Committed, Follow, Report, Freeze>;
 
   void add_note(Note note);

@@ -18,10 +18,10 @@ std::span<const Errand> first_few(std::span<const Errand> errands) {
 
 }  // namespace
 
-bool ShardWriter::take_turn(Chores chores, Time now) {
+bool ShardWriter::take_turn(PeriodicTasks periodic_tasks, Time now) {
   now_ = std::max(now_, now);
   for (size_t steps = 0; steps < context_.crew.threading.steps_per_turn; ++steps) {
-    if (!step(chores)) {
+    if (!step(periodic_tasks)) {
       return !jobs_.empty();
     }
   }
@@ -30,12 +30,12 @@ bool ShardWriter::take_turn(Chores chores, Time now) {
 
 void ShardWriter::catch_up() {
   take_backlog();
-  while (take_turn(Chores::kLeave, now_)) {
+  while (take_turn(PeriodicTasks::kLeave, now_)) {
   }
 }
 
 // False if the turn is over.
-bool ShardWriter::step(Chores chores) {
+bool ShardWriter::step(PeriodicTasks periodic_tasks) {
   if (!std::exchange(is_in_turn_, true)) {
     begin_turn();
   }
@@ -44,7 +44,7 @@ bool ShardWriter::step(Chores chores) {
   } else if (!unnamed_.empty()) {
     name_next_commands();
   } else {
-    end_turn(chores);
+    end_turn(periodic_tasks);
   }
   return is_in_turn_;
 }
@@ -141,13 +141,14 @@ void ShardWriter::end_entry() {
   backlog_.finish(entry_);
 }
 
-// Chores wait for this. In the midst of an entry they could settle tombstones that are yet to come.
-void ShardWriter::end_turn(Chores chores) {
+// Periodic tasks wait for this. In the midst of an entry they could settle tombstones that are yet
+// to come.
+void ShardWriter::end_turn(PeriodicTasks periodic_tasks) {
   if (leader_ && !backlog_.first_unfinished()) {
     leader_->set_lag({});
   }
   pass({});
-  if (leader_ && chores == Chores::kIfDue) {
+  if (leader_ && periodic_tasks == PeriodicTasks::kIfDue) {
     leader_->poll(passed_, now_);
     if (reports_.due(now_)) {
       make_report();
@@ -165,7 +166,7 @@ void ShardWriter::end_turn(Chores chores) {
 
 void ShardWriter::pass(const Stripes& named) {
   passed_ = now_;
-  const View view{leader_ ? leader_->outlook() : nullptr, voter_.seat(),
+  const View view{leader_ ? leader_->outlook() : nullptr, voter_.voter_view(),
                   leader_ ? leader_->renewal() : protocol::Renewed{}};
   now_ = lanes_.pass(named, view, passed_);
   if (leader_) {

@@ -17,13 +17,13 @@ struct ShardReport {
 // them.
 class ShardWriter {
  public:
-  enum class Chores : uint8_t { kIfDue, kLeave };
+  enum class PeriodicTasks : uint8_t { kIfDue, kLeave };
 
   ShardWriter(GroupId id, Context& context, Lanes& lanes, Backlog& backlog)
       : id_(id), context_(context), lanes_(lanes), backlog_(backlog) {}
 
   // True if another is needed.
-  [[nodiscard]] bool take_turn(Chores chores, Time now);
+  [[nodiscard]] bool take_turn(PeriodicTasks periodic_tasks, Time now);
   // Until the backlog is empty and the lanes have been passed.
   void catch_up();
 
@@ -49,14 +49,14 @@ class ShardWriter {
     protocol::QuorumLookup lookup;
   };
 
-  bool step(Chores chores);
+  bool step(PeriodicTasks periodic_tasks);
   void take_backlog();
   void begin_turn();
   void begin_entry(Backlog::Committed committed);
   void name_next_commands();
   void apply_named();
   void end_entry();
-  void end_turn(Chores chores);
+  void end_turn(PeriodicTasks periodic_tasks);
   void pass(const Stripes& named);
   void enter(Lanes::End& end);
   void prefetch(std::span<const Errand> errands) const;

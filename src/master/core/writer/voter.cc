@@ -14,7 +14,9 @@ void Voter::heed(Backlog::Note note) {
           undecoded_.pop_back();
         }
       },
-      [&](consensus::Seat& seat) { seat_ = std::make_shared<consensus::Seat>(std::move(seat)); },
+      [&](consensus::VoterView& voter_view) {
+        voter_view_ = std::make_shared<consensus::VoterView>(std::move(voter_view));
+      },
   };
   std::visit(handle, note);
 }
@@ -32,23 +34,23 @@ void Voter::forget_log() {
 }
 
 protocol::QuorumAnswer Voter::answer(const protocol::QuorumLookup& lookup) {
-  if (!seat_->lineage.has(lookup.stamp)) {
+  if (!voter_view_->membership_history.has(lookup.change_id)) {
     return {.id = lookup.id};
   }
   for (; !undecoded_.empty(); undecoded_.pop_front()) {
     unapplied_.append(undecoded_.front().index, undecoded_.front().entry);
   }
   return {.id = lookup.id,
-          .term = seat_->applied_term,
-          .voters = seat_->voters,
-          .runs = seat_->runs,
+          .term = voter_view_->applied_term,
+          .voters = voter_view_->voters,
+          .runs = voter_view_->runs,
           .vote = vote(lookup)};
 }
 
 protocol::Vote Voter::vote(const protocol::QuorumLookup& lookup) const {
   const Roster& roster = unapplied_.newest_roster(state_.roster());
   // As with a lease, only for an owner in the roster.
-  if (seat_->voters.empty() || roster.find(lookup.owner) == nullptr ||
+  if (voter_view_->voters.empty() || roster.find(lookup.owner) == nullptr ||
       (unapplied_.names(lookup.key) && enforced(Safeguard::kAbstainUnapplied))) {
     return protocol::Abstains{};
   }

@@ -17,7 +17,7 @@ class Voter {
   // former leases may still be running.
   void forget_log();
 
-  const std::shared_ptr<const consensus::Seat>& seat() const { return seat_; }
+  const std::shared_ptr<const consensus::VoterView>& voter_view() const { return voter_view_; }
   // But for the master's id.
   protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup);
 
@@ -25,7 +25,8 @@ class Voter {
   protocol::Vote vote(const protocol::QuorumLookup& lookup) const;
 
   const ShardState& state_;
-  std::shared_ptr<const consensus::Seat> seat_ = std::make_shared<consensus::Seat>();
+  std::shared_ptr<const consensus::VoterView> voter_view_ =
+      std::make_shared<consensus::VoterView>();
   Unapplied unapplied_;
   // These follow those. Most are applied before any question comes, and so are decoded only once.
   std::deque<Backlog::Appended> undecoded_;

@@ -64,7 +64,7 @@ struct CopyTable::Header {
   uint64_t layout;  // Comes first in every layout.
   Journal journal;
   Cell<Shape> shape;
-  std::array<Cell<Sighting>, protocol::kMaxShards + 1> sightings;
+  std::array<Cell<ObservedCommit>, protocol::kMaxShards + 1> observed_commits;
 };
 
 struct CopyTable::Line {
@@ -78,7 +78,7 @@ struct CopyTable::Line {
 };
 
 uint64_t CopyTable::bytes_for(uint32_t slots) {
-  static_assert(sizeof(Line) == 96 && sizeof(Sighting) == 72, "see kTableLayout");
+  static_assert(sizeof(Line) == 96 && sizeof(ObservedCommit) == 72, "see kTableLayout");
   return sizeof(Header) + uint64_t{slots} * sizeof(Line);
 }
 
@@ -147,12 +147,13 @@ void CopyTable::replay() {
 Result<> CopyTable::check_header() {
   const Header& cells = header();
   shape_ = cells.shape.content;
-  if (!cells.shape.is_intact(memory_) || shape_.groups > cells.sightings.size() ||
+  if (!cells.shape.is_intact(memory_) || shape_.groups > cells.observed_commits.size() ||
       bytes_for(shape_.rows) > memory_.size()) {
     return damaged("its header");
   }
-  for (const Cell<Sighting>& sighting : std::span(cells.sightings).first(shape_.groups)) {
-    if (!sighting.is_intact(memory_)) {
+  for (const Cell<ObservedCommit>& observed_commit :
+       std::span(cells.observed_commits).first(shape_.groups)) {
+    if (!observed_commit.is_intact(memory_)) {
       return damaged("its sightings");
     }
   }
@@ -226,22 +227,22 @@ void CopyTable::set_fleet(protocol::FleetId fleet) {
   }
 }
 
-std::vector<Sighting> CopyTable::sightings() const {
-  std::vector<Sighting> sightings;
+std::vector<ObservedCommit> CopyTable::observed_commits() const {
+  std::vector<ObservedCommit> observed_commits;
   for (uint32_t group = 0; group < shape_.groups; ++group) {
-    sightings.push_back(header().sightings[group].content);
+    observed_commits.push_back(header().observed_commits[group].content);
   }
-  return sightings;
+  return observed_commits;
 }
 
-void CopyTable::set_sighting(GroupId group, const Sighting& sighting) {
+void CopyTable::set_observed_commit(GroupId group, const ObservedCommit& observed_commit) {
   if (!keeps() || raw(group) > protocol::kMaxShards) {
     return;
   }
-  write(header().sightings[raw(group)], sighting);
+  write(header().observed_commits[raw(group)], observed_commit);
   if (raw(group) >= shape_.groups) {
     for (uint32_t unseen = shape_.groups; unseen < raw(group); ++unseen) {
-      write(header().sightings[unseen], {});
+      write(header().observed_commits[unseen], {});
     }
     shape_.groups = raw(group) + 1;
     write(header().shape, shape_);

@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/chronicle.h"
+#include "consensus/recovery/commit_history.h"
 #include "owner/space/eviction/eviction_policy.h"
 #include "protocol/fleet.h"
 #include "protocol/value.h"
@@ -69,8 +69,8 @@ class CopyTable {
 
   protocol::FleetId fleet() const { return shape_.fleet; }  // Zero until an owner has said.
   void set_fleet(protocol::FleetId fleet);
-  std::vector<Sighting> sightings() const;  // By group.
-  void set_sighting(GroupId group, const Sighting& sighting);
+  std::vector<ObservedCommit> observed_commits() const;  // By group.
+  void set_observed_commit(GroupId group, const ObservedCommit& observed_commit);
 
  private:
   struct Shape {

@@ -176,7 +176,7 @@ void Scrubber::condemn(Copy& copy) {
   context_.host.on_bad_copy(copy.value, BadCopy::kDamaged);
   // A pending copy is disowned only when its write has named it: the shard always says so then.
   if (copy.role == Role::kSaved && !copy.ended) {
-    disowns_.disown(copy.value);
+    lost_copy_reports_.disown(copy.value);
   }
   copies_.give_up_grant(copy);
   copies_.end(copy);

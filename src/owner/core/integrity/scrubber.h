@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "owner/core/integrity/disowns.h"
+#include "owner/core/integrity/lost_copy_reports.h"
 
 namespace poolkv::owner {
 
@@ -19,8 +19,8 @@ inline constexpr uint64_t kDefaultScrubRate = 32 * kMiB;
 // under a Hold gives the verdict.
 class Scrubber {
  public:
-  Scrubber(Context& context, Copies& copies, Disowns& disowns)
-      : context_(context), copies_(copies), disowns_(disowns) {}
+  Scrubber(Context& context, Copies& copies, LostCopyReports& lost_copy_reports)
+      : context_(context), copies_(copies), lost_copy_reports_(lost_copy_reports) {}
 
   // In bytes a second, for the laps of the whole pool. Zero stops all routine checks.
   void set_rate(uint64_t rate) { rate_ = rate; }
@@ -69,7 +69,7 @@ class Scrubber {
 
   Context& context_;
   Copies& copies_;
-  Disowns& disowns_;
+  LostCopyReports& lost_copy_reports_;
   uint64_t rate_ = kDefaultScrubRate;
 
   std::deque<Item> rechecks_;

@@ -40,7 +40,7 @@ void Verifier::on_verify(const protocol::Verify& request) {
     fleet_.want_news();  // The answer needs the address of an owner that has just joined.
   }
   if (!counts_as_holder(request.value)) {
-    disowns_.ask_shard(request.key);  // If the record does name this owner, it must stop.
+    lost_copy_reports_.ask_shard(request.key);  // If the record does name this owner, it must stop.
     answer(request, false);
   } else if (!enforced(Safeguard::kVerifyBytes)) {
     answer(request, true);
@@ -55,7 +55,7 @@ void Verifier::on_verify(const protocol::Verify& request) {
 bool Verifier::counts_as_holder(WriteId value) const {
   const Copy* copy = copies_.peek(value);
   return copy != nullptr && copy->whole && copy->role != Role::kCached &&
-         !disowns_.is_under_way(value);
+         !lost_copy_reports_.is_under_way(value);
 }
 
 void Verifier::answer(const protocol::Verify& request, bool ok) {

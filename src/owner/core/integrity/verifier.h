@@ -13,9 +13,13 @@ class Verifier {
  public:
   using Done = std::function<void(bool has_all_copies)>;
 
-  Verifier(Context& context, Fleet& fleet, const Copies& copies, Disowns& disowns,
+  Verifier(Context& context, Fleet& fleet, const Copies& copies, LostCopyReports& lost_copy_reports,
            Scrubber& scrubber)
-      : context_(context), fleet_(fleet), copies_(copies), disowns_(disowns), scrubber_(scrubber) {}
+      : context_(context),
+        fleet_(fleet),
+        copies_(copies),
+        lost_copy_reports_(lost_copy_reports),
+        scrubber_(scrubber) {}
 
   // True only if every holder had a good copy at some moment between this call and `done`, which
   // may be called at once. False proves nothing: a holder may merely be slow.
@@ -38,7 +42,7 @@ class Verifier {
   Context& context_;
   Fleet& fleet_;
   const Copies& copies_;
-  Disowns& disowns_;
+  LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
   std::map<protocol::VerificationId, Verification> verifications_;
   protocol::VerificationId last_id_{};

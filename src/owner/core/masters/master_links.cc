@@ -17,20 +17,20 @@ constexpr size_t kMessagesInFullFrame = 32;
 
 }  // namespace
 
-void MasterLinks::remember(std::span<const Sighting> sightings) {
-  for (const Sighting& seen : sightings) {
+void MasterLinks::remember(std::span<const ObservedCommit> observed_commits) {
+  for (const ObservedCommit& seen : observed_commits) {
     groups_.push_back({.term = seen.term, .seen = seen});
   }
 }
 
-std::vector<Sighting> MasterLinks::sightings() const {
-  std::vector<Sighting> all;
+std::vector<ObservedCommit> MasterLinks::observed_commits() const {
+  std::vector<ObservedCommit> all;
   std::ranges::transform(groups_, std::back_inserter(all), &Group::seen);
   return all;
 }
 
 void MasterLinks::on_link_up(LinkId link, DialledMaster master, Format format) {
-  allegiance_.on_link_up(link, std::move(master));
+  fleet_selector_.on_link_up(link, std::move(master));
   outbox_.open(link, format);
   links_.insert(link);
   outbox_.send(link, protocol::Hello{state_.secret});
@@ -40,9 +40,9 @@ void MasterLinks::on_link_up(LinkId link, DialledMaster master, Format format) {
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
-  told_sightings_.erase(link);
+  told_observed_commits_.erase(link);
   hedge_policy_.on_link_down(link);
-  allegiance_.on_link_down(link);
+  fleet_selector_.on_link_down(link);
   suspect_disks_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
@@ -54,20 +54,22 @@ void MasterLinks::on_link_down(LinkId link) {
   }
 }
 
-void MasterLinks::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
-  protocol::Affiliation taken = affiliation;
-  if (affiliation.fleet == allegiance_.fleet() && !accepts(kRootGroup, affiliation.lineage)) {
+void MasterLinks::on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply) {
+  protocol::CheckInReply taken = check_in_reply;
+  if (check_in_reply.fleet == fleet_selector_.fleet() &&
+      !accepts(kRootGroup, check_in_reply.membership_history)) {
     taken.masters.clear();  // They would be the former ones, whatever version they claim.
   }
-  allegiance_.on_affiliation(link, taken, state_.now);
-  if (affiliation.fleet == allegiance_.fleet() || affiliation.fleet == protocol::FleetId{}) {
-    judge_disk(link, affiliation);
+  fleet_selector_.on_check_in_reply(link, taken, state_.now);
+  if (check_in_reply.fleet == fleet_selector_.fleet() ||
+      check_in_reply.fleet == protocol::FleetId{}) {
+    judge_disk(link, check_in_reply);
   }
 }
 
-void MasterLinks::judge_disk(LinkId link, const protocol::Affiliation& affiliation) {
+void MasterLinks::judge_disk(LinkId link, const protocol::CheckInReply& check_in_reply) {
   const bool suspected_all = suspect_disks_.suspects_all();
-  if (suspect_disks_.on_answer(link, affiliation.disk, affiliation.standings)) {
+  if (suspect_disks_.on_answer(link, check_in_reply.disk, check_in_reply.standings)) {
     check_in();
     ask_who_leads();
   }
@@ -82,23 +84,23 @@ void MasterLinks::ask_who_leads() {
   }
 }
 
-bool MasterLinks::accepts(GroupId id, const Lineage& lineage) const {
-  return lineage.has(stamp(id)) || !enforced(Safeguard::kOwnersWitness);
+bool MasterLinks::accepts(GroupId id, const MembershipHistory& membership_history) const {
+  return membership_history.has(change_id(id)) || !enforced(Safeguard::kOwnersWitness);
 }
 
 void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
   groups_.resize(std::max<size_t>(groups_.size(), raw(leading.group) + 1));
   Group& group = groups_[raw(leading.group)];
-  if (!accepts(leading.group, leading.lineage) || suspect_disks_.suspects(link)) {
+  if (!accepts(leading.group, leading.membership_history) || suspect_disks_.suspects(link)) {
     return;
   }
   // A true leader has all that was committed in earlier terms. So if this one has news, any that
   // claimed a later term was false.
-  const bool has_news =
-      leading.lineage.newest() > group.seen.stamp && enforced(Safeguard::kOwnersWitness);
+  const bool has_news = leading.membership_history.newest() > group.seen.change_id &&
+                        enforced(Safeguard::kOwnersWitness);
   if (has_news) {
-    group.seen.stamp = leading.lineage.newest();
-    told_sightings_.clear();
+    group.seen.change_id = leading.membership_history.newest();
+    told_observed_commits_.clear();
     hooks_.sighted(leading.group, group.seen);
   }
   if ((leading.term < group.term && !has_news) ||
@@ -133,7 +135,7 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   group.roster = std::max(group.roster, renewed.roster);
   group.admitted_saves = renewed.admitted_saves;
   group.has_been_whole |= renewed.is_whole;
-  witness(shard, renewed.reign);
+  witness(shard, renewed.term_span);
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);
@@ -141,19 +143,19 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
 }
 
 // A master that goes back in time loses its links, so it need not hear of every entry meanwhile.
-void MasterLinks::witness(GroupId id, Reign reign) {
-  if (reign == Reign{}) {
+void MasterLinks::witness(GroupId id, TermSpan term_span) {
+  if (term_span == TermSpan{}) {
     return;
   }
-  Sighting& seen = groups_[raw(id)].seen;
-  if (reign.first == seen.reign.first && seen.reign_after == seen.stamp) {
-    if (reign.last <= seen.reign.last) {
+  ObservedCommit& seen = groups_[raw(id)].seen;
+  if (term_span.first == seen.term_span.first && seen.term_span_after == seen.change_id) {
+    if (term_span.last <= seen.term_span.last) {
       return;
     }
-    seen.reign.last = reign.last;
+    seen.term_span.last = term_span.last;
   } else {
-    seen = {seen.stamp, reign, seen.stamp, seen.term};
-    told_sightings_.clear();
+    seen = {seen.change_id, term_span, seen.change_id, seen.term};
+    told_observed_commits_.clear();
   }
   hooks_.sighted(id, seen);
 }
@@ -162,7 +164,7 @@ void MasterLinks::witness(GroupId id, Term term) {
   if (term > group(id).seen.term) {
     groups_.resize(std::max<size_t>(groups_.size(), raw(id) + 1));
     groups_[raw(id)].seen.term = term;
-    told_sightings_.clear();
+    told_observed_commits_.clear();
     hooks_.sighted(id, group(id).seen);
   }
 }
@@ -232,7 +234,7 @@ std::optional<Time> MasterLinks::leaderless_since(GroupId shard) const {
 std::vector<LinkId> MasterLinks::all() const {
   std::vector<LinkId> links;
   for (const LinkId link : links_) {
-    if (allegiance_.is_own(link) && !suspect_disks_.suspects(link)) {
+    if (fleet_selector_.is_own(link) && !suspect_disks_.suspects(link)) {
       links.push_back(link);
     }
   }
@@ -266,10 +268,10 @@ void MasterLinks::check_in() {
 }
 
 void MasterLinks::check_in(LinkId link) {
-  protocol::CheckIn check_in = allegiance_.check_in(link, state_.now);
+  protocol::CheckIn check_in = fleet_selector_.check_in(link, state_.now);
   check_in.suspects_disk = suspect_disks_.suspects(link);
-  if (told_sightings_.insert(link).second || suspect_disks_.suspects_any()) {
-    check_in.sightings = sightings();
+  if (told_observed_commits_.insert(link).second || suspect_disks_.suspects_any()) {
+    check_in.observed_commits = observed_commits();
   }
   outbox_.send(link, check_in);
 }

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "owner/core/local_state.h"
-#include "owner/core/masters/allegiance.h"
+#include "owner/core/masters/fleet_selector.h"
 #include "owner/core/masters/hedge_policy.h"
 #include "owner/core/masters/master_traffic.h"
 #include "owner/core/masters/suspect_disks.h"
@@ -26,30 +26,31 @@ class MasterLinks {
     std::function<void(GroupId)> cut_off;
     // The shard can be asked again.
     std::function<void(GroupId)> serving;
-    // It comes before anything is done on the strength of that sighting.
-    std::function<void(GroupId, const Sighting&)> sighted = [](GroupId, const Sighting&) {};
+    // It comes before anything is done on the strength of that observed commit.
+    std::function<void(GroupId, const ObservedCommit&)> sighted = [](GroupId,
+                                                                     const ObservedCommit&) {};
   };
 
-  MasterLinks(const LocalState& state, Allegiance allegiance, Hooks hooks)
-      : state_(state), hooks_(std::move(hooks)), allegiance_(std::move(allegiance)) {}
+  MasterLinks(const LocalState& state, FleetSelector fleet_selector, Hooks hooks)
+      : state_(state), hooks_(std::move(hooks)), fleet_selector_(std::move(fleet_selector)) {}
 
   // Before the first link: what the predecessors have seen of each group.
-  void remember(std::span<const Sighting> sightings);
-  std::vector<Sighting> sightings() const;
+  void remember(std::span<const ObservedCommit> observed_commits);
+  std::vector<ObservedCommit> observed_commits() const;
 
   void on_link_up(LinkId link, DialledMaster master, Format format);
   Format format_of(LinkId link) const { return outbox_.format_of(link); }
   void on_link_down(LinkId link);
-  Allegiance& allegiance() { return allegiance_; }
-  const Allegiance& allegiance() const { return allegiance_; }
+  FleetSelector& fleet_selector() { return fleet_selector_; }
+  const FleetSelector& fleet_selector() const { return fleet_selector_; }
   HedgePolicy& hedge_policy() { return hedge_policy_; }
-  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
+  void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply);
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
   bool is_current(LinkId link, const protocol::ShardReply& reply) const;
   void on_renewed(GroupId shard, const protocol::Renewed& renewed);
   // The group's leader has committed that much.
-  void witness(GroupId id, Reign reign);
+  void witness(GroupId id, TermSpan term_span);
   // The group has had a leader in that term, so this owner will heed none in a lower one.
   void witness(GroupId id, Term term);
   void on_lapsed(GroupId shard);
@@ -58,7 +59,7 @@ class MasterLinks {
   void confirm_now(GroupId shard);
 
   Term term(GroupId shard) const { return group(shard).term; }
-  Stamp stamp(GroupId shard) const { return group(shard).seen.stamp; }
+  ChangeId change_id(GroupId shard) const { return group(shard).seen.change_id; }
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   LogIndex roster(GroupId shard) const { return group(shard).roster; }  // As of its lease.
   Percent admitted_saves(GroupId shard) const { return group(shard).admitted_saves; }
@@ -106,7 +107,7 @@ class MasterLinks {
  private:
   struct Group {
     Term term{};
-    Sighting seen;
+    ObservedCommit seen;
     LinkId link{};
     Epoch epoch{};
     Time deadline;
@@ -119,8 +120,8 @@ class MasterLinks {
   };
 
   const Group& group(GroupId id) const;
-  bool accepts(GroupId id, const Lineage& lineage) const;
-  void judge_disk(LinkId link, const protocol::Affiliation& affiliation);
+  bool accepts(GroupId id, const MembershipHistory& membership_history) const;
+  void judge_disk(LinkId link, const protocol::CheckInReply& check_in_reply);
   void ask_who_leads();
   void check_in(LinkId link);
   Time next_frames();
@@ -133,9 +134,9 @@ class MasterLinks {
   MasterTraffic traffic_;
   Time last_frames_;
   std::set<LinkId> links_;
-  std::set<LinkId> told_sightings_;
+  std::set<LinkId> told_observed_commits_;
   HedgePolicy hedge_policy_;
-  Allegiance allegiance_;
+  FleetSelector fleet_selector_;
   SuspectDisks suspect_disks_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;

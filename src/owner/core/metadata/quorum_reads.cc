@@ -192,7 +192,7 @@ bool QuorumReads::ask_voters(QuorumReadId id, Round& round, LinkId except) {
         std::ranges::count(round.awaited, link, &std::pair<LinkId, Time>::first) == 0) {
       round.awaited.emplace_back(link, state_.now);
       links_.send_to(
-          link, protocol::QuorumLookup{id, state_.self, shard, round.key, links_.stamp(shard)});
+          link, protocol::QuorumLookup{id, state_.self, shard, round.key, links_.change_id(shard)});
     }
   }
   return round.awaited.size() > awaited_before;

@@ -14,9 +14,9 @@ using protocol::OwnerState;
 Fleet::Fleet(Context& context, MasterLinks& links)
     : context_(context),
       links_(links),
-      has_inherited_(links.allegiance().resume(context.table.fleet())) {
-  if (has_inherited_ && enforced(Safeguard::kKeepSightings)) {
-    links.remember(context.table.sightings());
+      has_inherited_(links.fleet_selector().resume(context.table.fleet())) {
+  if (has_inherited_ && enforced(Safeguard::kKeepObservedCommits)) {
+    links.remember(context.table.observed_commits());
   }
 }
 
@@ -47,12 +47,12 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   check_own_place();
 }
 
-void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
-  links_.on_affiliation(link, affiliation);
+void Fleet::on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply) {
+  links_.on_check_in_reply(link, check_in_reply);
   if (fenced_) {
     return;
   }
-  if (const auto successor = links_.allegiance().successor(context_.now)) {
+  if (const auto successor = links_.fleet_selector().successor(context_.now)) {
     fenced_ = true;
     links_.give_up_leases();
     context_.host.on_fleet_replaced(*successor);
@@ -62,7 +62,7 @@ void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation
 }
 
 bool Fleet::heeds(LinkId link) const {
-  return !fenced_ && (!has_resigned_ || leaving_) && links_.allegiance().is_own(link);
+  return !fenced_ && (!has_resigned_ || leaving_) && links_.fleet_selector().is_own(link);
 }
 
 bool Fleet::is_leaving() const {
@@ -80,15 +80,17 @@ protocol::PoolId Fleet::kept_pool() const {
   return protocol::PoolId{is_kept ? context_.table.id() : 0};
 }
 
-// Before the root hears of the pool, so that no heir ever has the bytes without the sightings.
+// Before the root hears of the pool, so that no heir ever has the bytes without the observed
+// commits.
 void Fleet::mark_table() {
-  std::vector<Sighting> sightings = links_.sightings();
+  std::vector<ObservedCommit> observed_commits = links_.observed_commits();
   // An unmarked table may have those of any fleet.
-  sightings.resize(std::max(sightings.size(), context_.table.sightings().size()));
-  for (size_t group = 0; const Sighting& seen : sightings) {
-    context_.table.set_sighting(static_cast<GroupId>(group++), seen);
+  observed_commits.resize(
+      std::max(observed_commits.size(), context_.table.observed_commits().size()));
+  for (size_t group = 0; const ObservedCommit& seen : observed_commits) {
+    context_.table.set_observed_commit(static_cast<GroupId>(group++), seen);
   }
-  context_.table.set_fleet(links_.allegiance().fleet());
+  context_.table.set_fleet(links_.fleet_selector().fleet());
 }
 
 const Member* Fleet::find(Incarnation owner) const {
@@ -195,7 +197,7 @@ void Fleet::list_live_owners() {
 }
 
 void Fleet::follow_masters() {
-  if (const auto& masters = links_.allegiance().masters(); masters != masters_) {
+  if (const auto& masters = links_.fleet_selector().masters(); masters != masters_) {
     masters_ = masters;
     context_.host.set_masters(masters_);
   }

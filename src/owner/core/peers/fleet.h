@@ -26,7 +26,7 @@ class Fleet {
   void on_update(const protocol::FleetUpdate& update);
 
   // Notices if the masters have moved, or have founded another fleet in place of this one.
-  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
+  void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply);
   // Whether anything else may be taken from the link.
   bool heeds(LinkId link) const;
 

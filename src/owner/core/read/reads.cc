@@ -305,7 +305,7 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
         fleet_.knows_every_fence(item.copy->value.key) ? OnlyFrom{} : named_in(*answer.found);
     if (!answer.found->granted) {
       item.takes_quorum = false;  // If these holders turn it away, only a leader knows of others.
-      auditor_.audit(*item.copy);
+      revalidator_.audit(*item.copy);
     }
   }
 }

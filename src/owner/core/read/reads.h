@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/integrity/auditor.h"
+#include "owner/core/integrity/revalidator.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lender.h"
@@ -14,14 +14,14 @@ namespace poolkv::owner {
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Lender& lender, Auditor& auditor)
+        Lender& lender, Revalidator& revalidator)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lookups_(lookups),
         fetcher_(fetcher),
         lender_(lender),
-        auditor_(auditor) {}
+        revalidator_(revalidator) {}
 
   void start(WorkerId worker, const protocol::Read& request);
   void locate(WorkerId worker, const protocol::Locate& request);
@@ -119,7 +119,7 @@ class Reads {
   Lookups& lookups_;
   Fetcher& fetcher_;
   Lender& lender_;
-  Auditor& auditor_;
+  Revalidator& revalidator_;
   std::map<uint64_t, Read> reads_;
   RecentKeys recent_;
   ReadLine line_;

@@ -70,7 +70,7 @@ void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
   if (!can_serve(copy, route) || (is_hinted && !is_current())) {
     context_.transport.decline(id);
     if (!is_hinted && route.source == context_.self) {
-      disowns_.ask_shard(route.key);  // A master has just named this owner as a holder.
+      lost_copy_reports_.ask_shard(route.key);  // A master has just named this owner as a holder.
     }
     return;
   }

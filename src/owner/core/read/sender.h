@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/integrity/disowns.h"
+#include "owner/core/integrity/lost_copy_reports.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/reader_cap.h"
 
@@ -9,8 +9,12 @@ namespace poolkv::owner {
 // Answers other owners' pulls. A value that is still on its way here is passed on once it is whole.
 class Sender {
  public:
-  Sender(Context& context, Copies& copies, const Lookups& lookups, Disowns& disowns)
-      : context_(context), copies_(copies), lookups_(lookups), disowns_(disowns) {}
+  Sender(Context& context, Copies& copies, const Lookups& lookups,
+         LostCopyReports& lost_copy_reports)
+      : context_(context),
+        copies_(copies),
+        lookups_(lookups),
+        lost_copy_reports_(lost_copy_reports) {}
 
   void on_asked(transfer::ServeId id, const transfer::Route& route);
   void on_served(transfer::ServeId id);
@@ -42,7 +46,7 @@ class Sender {
   Context& context_;
   Copies& copies_;
   const Lookups& lookups_;
-  Disowns& disowns_;
+  LostCopyReports& lost_copy_reports_;
   std::vector<Ask> waiting_;
   ReaderCap quorum_readers_;
   absl::flat_hash_map<transfer::ServeId, Serving> serving_;

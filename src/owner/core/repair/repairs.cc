@@ -91,7 +91,7 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
   // And an owner that is leaving could take the place of a last copy just as it goes.
-  if (disowns_.is_under_way(value.id) || fleet_.is_leaving() || must_keep_room(repair) ||
+  if (lost_copy_reports_.is_under_way(value.id) || fleet_.is_leaving() || must_keep_room(repair) ||
       would_be_crowded(repair)) {
     decline(value.key);
     return;
@@ -152,7 +152,7 @@ void Repairs::adopt(const Hold& copy, Incarnation replaces) {
 
 void Repairs::finish(Copy& copy) {
   under_way_.erase(copy.value.id);
-  auditor_.keep_as_cache(copy, Role::kPending);
+  revalidator_.keep_as_cache(copy, Role::kPending);
 }
 
 }  // namespace poolkv::owner

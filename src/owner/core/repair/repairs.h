@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/integrity/auditor.h"
+#include "owner/core/integrity/revalidator.h"
 #include "owner/core/integrity/scrubber.h"
 #include "owner/core/write/replicas.h"
 
@@ -12,8 +12,8 @@ namespace poolkv::owner {
 class Repairs {
  public:
   Repairs(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
-          Fetcher& fetcher, ShardWrites& writes, Replicas& replicas, Auditor& auditor,
-          const Disowns& disowns, Scrubber& scrubber)
+          Fetcher& fetcher, ShardWrites& writes, Replicas& replicas, Revalidator& revalidator,
+          const LostCopyReports& lost_copy_reports, Scrubber& scrubber)
       : context_(context),
         links_(links),
         fleet_(fleet),
@@ -21,8 +21,8 @@ class Repairs {
         fetcher_(fetcher),
         writes_(writes),
         replicas_(replicas),
-        auditor_(auditor),
-        disowns_(disowns),
+        revalidator_(revalidator),
+        lost_copy_reports_(lost_copy_reports),
         scrubber_(scrubber) {}
 
   void on_repair(const protocol::Repair& repair);
@@ -54,8 +54,8 @@ class Repairs {
   Fetcher& fetcher_;
   ShardWrites& writes_;
   Replicas& replicas_;
-  Auditor& auditor_;
-  const Disowns& disowns_;
+  Revalidator& revalidator_;
+  const LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
   std::deque<Order> orders_;
   std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.

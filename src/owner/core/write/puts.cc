@@ -421,7 +421,7 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
   }
   discard_copies(put, applied ? put.commit.holders : protocol::Holders{});
   if (applied) {
-    auditor_.keep_as_cache(*put.copy, Role::kPending);
+    revalidator_.keep_as_cache(*put.copy, Role::kPending);
   } else {
     copies_.end(*put.copy);
   }

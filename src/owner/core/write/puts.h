@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/integrity/auditor.h"
+#include "owner/core/integrity/revalidator.h"
 #include "owner/core/metadata/shard_writes.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/write/reservations.h"
@@ -13,7 +13,8 @@ namespace poolkv::owner {
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, ExistingValues& existing,
-       Reservations& reservations, SaveCredit& credit, ShardWrites& writes, Auditor& auditor)
+       Reservations& reservations, SaveCredit& credit, ShardWrites& writes,
+       Revalidator& revalidator)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -22,7 +23,7 @@ class Puts {
         reservations_(reservations),
         credit_(credit),
         writes_(writes),
-        auditor_(auditor) {}
+        revalidator_(revalidator) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -114,7 +115,7 @@ class Puts {
   Reservations& reservations_;
   SaveCredit& credit_;
   ShardWrites& writes_;
-  Auditor& auditor_;
+  Revalidator& revalidator_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };

@@ -1,7 +1,8 @@
 // Only its group's leader can bring a replica up to date. So one that has restarted, is new, or has
 // missed a change of members would lag for as long as its link to that leader is down, and the
 // group be a voter short. It tells every master that it hears from, and the voters pass that on
-// with their promises. The leader then lends the group to one that is in touch with the laggard.
+// with their promises. The leader then lends the group to one that is in touch with the lagging
+// replica.
 #pragma once
 
 #include <map>
@@ -13,10 +14,10 @@
 namespace poolkv::consensus {
 
 // Links come up one by one when a master starts, and that must move no group.
-inline constexpr Duration kMissedLaggardFor = 3s;
+inline constexpr Duration kMissedLaggingReplicaFor = 3s;
 
 // The masters that lag in one group, and that this one hears and is heard by.
-class Laggards {
+class LaggingReplicas {
  public:
   void on_heard(MasterId master, Time now) { until_[master] = now + kRemembered; }
 

@@ -11,19 +11,19 @@
 namespace poolkv::python {
 
 // Nothing else gets its addresses for as long as it exists.
-class Window {
+class GuardedView {
  public:
   // Null if the process has no mapping to spare.
-  static std::shared_ptr<Window> open(ByteSpan in_pool);
+  static std::shared_ptr<GuardedView> open(ByteSpan in_pool);
 
-  Window(const Window&) = delete;
-  ~Window();
+  GuardedView(const GuardedView&) = delete;
+  ~GuardedView();
 
   ByteSpan bytes() const { return bytes_; }
   void close();  // Once, before it is destroyed.
 
  private:
-  Window(MutableByteSpan mapping, ByteSpan bytes) : mapping_(mapping), bytes_(bytes) {}
+  GuardedView(MutableByteSpan mapping, ByteSpan bytes) : mapping_(mapping), bytes_(bytes) {}
 
   const MutableByteSpan mapping_;
   const ByteSpan bytes_;

@@ -9,9 +9,9 @@ namespace poolkv::master {
 // Divides the memory among the classes so that it gives the most hits. Memory is rented out by the
 // second, each class is kept for as long as gives it the most hits beyond its rent, and the rent is
 // the one at which they just fill the memory.
-class MemoryMarket {
+class RetentionSolver {
  public:
-  MemoryMarket(std::span<const Forecast> forecasts, double memory_bytes);
+  RetentionSolver(std::span<const Forecast> forecasts, double memory_bytes);
 
   // How long LRU would keep a value: the one retention for all classes that fills the memory.
   double lifetime_seconds() const { return lifetime_seconds_; }

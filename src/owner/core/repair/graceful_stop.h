@@ -19,9 +19,9 @@ namespace poolkv::owner {
 //
 // An owner that answers forgets the answers that it has had. So in a chain of owners that count on
 // each other, each has asked later than the one before, and the chain cannot be a circle.
-class Departure {
+class GracefulStop {
  public:
-  Departure(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
+  GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
       : context_(context), fleet_(fleet), copies_(copies), verifier_(verifier) {}
 
   // Asks the masters to move this owner's values away.

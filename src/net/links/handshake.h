@@ -1,7 +1,8 @@
 // The first frame in each direction of a link. The link uses the newest format that both offer.
 //
-// Release 0.1 greets at once, and takes only a greeting like its own, which offers format 10 alone.
-// Later programs send that one only in answer to it, so two of them never settle for format 10.
+// Release 0.1 greets at once, and takes only a handshake like its own, which offers format 10
+// alone. Later programs send that one only in answer to it, so two of them never settle for
+// format 10.
 #pragma once
 
 #include <poolkv/result.h>
@@ -14,10 +15,10 @@
 
 namespace poolkv::net {
 
-inline constexpr size_t kMaxGreetingBytes = 512;
+inline constexpr size_t kMaxHandshakeBytes = 512;
 
 // A dialer's role says what kind of link this is: kMaster for Raft, the others for ToMaster.
-struct Greeting {
+struct Handshake {
   Role role{};
   std::string name;
   FormatRange formats;
@@ -26,8 +27,8 @@ struct Greeting {
 };
 
 // From format 11 on, this encoding never changes, so that any two programs can say how they differ.
-Bytes encode_greeting(const Greeting& greeting);
-Result<Greeting> decode_greeting(ByteSpan payload);
+Bytes encode_handshake(const Handshake& handshake);
+Result<Handshake> decode_handshake(ByteSpan payload);
 
 // The link's format. An error says which side is too old.
 Result<Format> agree_on_format(FormatRange ours, FormatRange theirs);

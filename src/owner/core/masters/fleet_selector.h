@@ -17,7 +17,7 @@ struct DialledMaster {
 
 // Which fleet this run of the owner belongs to, where its masters are, and which links lead to
 // them. Masters of another founding may answer at the same addresses, with the same credentials.
-class Allegiance {
+class FleetSelector {
  public:
   using Addresses = std::set<std::string>;
 
@@ -27,11 +27,11 @@ class Allegiance {
   static constexpr Duration kMasterGoneAfter = 4s;
 
   // A run that follows its predecessor's fleet to a `successor` has nothing to choose.
-  explicit Allegiance(Addresses configured, protocol::Affiliation successor = {})
+  explicit FleetSelector(Addresses configured, protocol::CheckInReply successor = {})
       : configured_(std::move(configured)), own_(std::move(successor)) {}
 
   void on_link_up(LinkId link, DialledMaster master) { links_[link] = {std::move(master)}; }
-  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation, Time now);
+  void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply, Time now);
   void on_link_down(LinkId link) { links_.erase(link); }
 
   // Chooses, once, the fleet that most of the configured masters name. Silence decides nothing,
@@ -58,12 +58,12 @@ class Allegiance {
   // The fleet that has taken the place of this one: a reset has made it out of this one, or it has
   // a root and most of this one's addresses, and this one's root is gone. Resets have an order, and
   // two fleets cannot each have most of the other's masters, so an owner never goes back and forth.
-  std::optional<protocol::Affiliation> successor(Time now) const;
+  std::optional<protocol::CheckInReply> successor(Time now) const;
 
  private:
   struct Link {
     DialledMaster master;
-    protocol::Affiliation said;
+    protocol::CheckInReply said;
     MasterId disk{};
     Time heard;
     Time answered_in_time;
@@ -73,13 +73,13 @@ class Allegiance {
 
   std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
   bool is_kin(
-      const protocol::Affiliation& other) const;  // Only resets, by release 0.1, lie between.
+      const protocol::CheckInReply& other) const;  // Only resets, by release 0.1, lie between.
   void take_news();
   Addresses addresses_of_masters() const;
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;
 
   Addresses configured_;
-  protocol::Affiliation own_;
+  protocol::CheckInReply own_;
   std::map<LinkId, Link> links_;
   Time root_heard_;
 };

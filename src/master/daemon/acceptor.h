@@ -8,13 +8,13 @@ namespace poolkv::master {
 
 // Accepts links and shakes hands on a thread of its own, since strangers decide what that costs.
 // A peer that has proved its role and greeted moves on to its home.
-class Reception final : net::LinkEvents {
+class Acceptor final : net::LinkEvents {
  public:
   using Homes = std::function<net::Links&(const net::Peer&)>;  // Called on this thread.
 
-  Reception(const std::string& name, Format oldest, const net::Credentials& credentials, Fd socket,
-            Homes homes);
-  ~Reception() override { loop_.stop(); }
+  Acceptor(const std::string& name, Format oldest, const net::Credentials& credentials, Fd socket,
+           Homes homes);
+  ~Acceptor() override { loop_.stop(); }
 
   void require_format(Format oldest) { links_.require_format(oldest); }  // Any thread.
 

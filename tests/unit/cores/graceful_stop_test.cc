@@ -8,9 +8,9 @@ namespace {
 
 constexpr Duration kForEver = 1h;
 
-class Departures : public testing::Test {
+class GracefulStops : public testing::Test {
  protected:
-  explicit Departures(size_t owners = Rig::kOwners) : rig_(owners) {}
+  explicit GracefulStops(size_t owners = Rig::kOwners) : rig_(owners) {}
 
   const owner::Copy* saved_copy(size_t host) {
     const auto& copies = rig_.owner(host).copies().by_slot();
@@ -43,40 +43,40 @@ class Departures : public testing::Test {
   Rig rig_;
 };
 
-TEST_F(Departures, AnOwnerGoesOnlyOnceAnotherHolderHasAnswered) {
+TEST_F(GracefulStops, AnOwnerGoesOnlyOnceAnotherHolderHasAnswered) {
   rig_.owner(1).leave();
   EXPECT_FALSE(goes(1));
   rig_.pass(2 * protocol::kRenewalInterval);
   EXPECT_TRUE(goes(1));
 }
 
-TEST_F(Departures, AnOldAnswerCountsForNothing) {
+TEST_F(GracefulStops, AnOldAnswerCountsForNothing) {
   stop(1);
   EXPECT_FALSE(goes(1, protocol::kSilentAfter));
 }
 
-TEST_F(Departures, AnOwnerThatAnswersForgetsTheAnswerThatItHad) {
+TEST_F(GracefulStops, AnOwnerThatAnswersForgetsTheAnswerThatItHad) {
   stop(1);
   stop(0);
   EXPECT_TRUE(goes(0));
   EXPECT_FALSE(goes(1));
 }
 
-TEST_F(Departures, AnOwnerThatHasDecidedToGoAnswersNobody) {
+TEST_F(GracefulStops, AnOwnerThatHasDecidedToGoAnswersNobody) {
   stop(1);
   ASSERT_TRUE(goes(1));
   stop(0);
   EXPECT_FALSE(goes(0));
 }
 
-TEST_F(Departures, AHolderWhoseCopyIsBadDoesNotCount) {
+TEST_F(GracefulStops, AHolderWhoseCopyIsBadDoesNotCount) {
   rig_.set_full(true);  // So the record goes on naming it.
   spoil(1);
   stop(0);
   EXPECT_FALSE(goes(0));
 }
 
-TEST_F(Departures, AHolderCountsOnlyOnceItHasReadItsCopy) {
+TEST_F(GracefulStops, AHolderCountsOnlyOnceItHasReadItsCopy) {
   rig_.owner(1).set_scrub_rate(0);
   rig_.pass(1s);
   rig_.set_full(true);
@@ -90,7 +90,7 @@ TEST_F(Departures, AHolderCountsOnlyOnceItHasReadItsCopy) {
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(Departures, AHolderCountsOnlyOnACurrentRecord) {
+TEST_F(GracefulStops, AHolderCountsOnlyOnACurrentRecord) {
   rig_.set_latency(0, kForEver);
   rig_.pass(2 * protocol::kServingLease);
   stop(0);
@@ -100,33 +100,33 @@ TEST_F(Departures, AHolderCountsOnlyOnACurrentRecord) {
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(Departures, ALeaseFromBeforeTheStopMakesNoRecordCurrent) {
+TEST_F(GracefulStops, ALeaseFromBeforeTheStopMakesNoRecordCurrent) {
   rig_.set_latency(0, kForEver);
   stop(0);
   ASSERT_TRUE(rig_.owner(0).links().unleased_shards(rig_.now()).empty());
   EXPECT_FALSE(goes(0));
 }
 
-TEST_F(Departures, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
+TEST_F(GracefulStops, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
   rig_.set_full(true);
   stop(0);
-  ASSERT_EQ(rig_.owner(0).departure().last_copies(), 0);
+  ASSERT_EQ(rig_.owner(0).graceful_stop().last_copies(), 0);
   spoil(1);
   rig_.pass(2 * protocol::kRenewalInterval);
   EXPECT_FALSE(goes(0));
 }
 
-TEST_F(Departures, AHolderWhoseCopyMovesAfterItsAnswerCountsNoLonger) {
+TEST_F(GracefulStops, AHolderWhoseCopyMovesAfterItsAnswerCountsNoLonger) {
   rig_.set_full(true);
   stop(1);
-  ASSERT_EQ(rig_.owner(1).departure().last_copies(), 0);
+  ASSERT_EQ(rig_.owner(1).graceful_stop().last_copies(), 0);
   const owner::Copy& copy = *saved_copy(0);
   tell(copy, protocol::Released{copy.value.key, copy.value.id});
   rig_.pass(2 * protocol::kRenewalInterval);
   EXPECT_FALSE(goes(1));
 }
 
-TEST_F(Departures, AHolderIsAskedForMoreValuesThanOneNoteNames) {
+TEST_F(GracefulStops, AHolderIsAskedForMoreValuesThanOneNoteNames) {
   for (uint64_t key = 1; key <= 2 * protocol::kMostValuesInNote; ++key) {
     ASSERT_TRUE(rig_.put_and_get({key, key}));
   }
@@ -134,13 +134,13 @@ TEST_F(Departures, AHolderIsAskedForMoreValuesThanOneNoteNames) {
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(Departures, AReservationThatIsNeverCommittedKeepsNoOwner) {
+TEST_F(GracefulStops, AReservationThatIsNeverCommittedKeepsNoOwner) {
   ASSERT_TRUE(rig_.reserve({1, 1}));
   stop(0);
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(Departures, AnOwnerStaysUntilItsOwnPutIsDecided) {
+TEST_F(GracefulStops, AnOwnerStaysUntilItsOwnPutIsDecided) {
   rig_.set_latency(0, kForEver);
   rig_.start_put({1, 1});
   stop(0);
@@ -150,14 +150,14 @@ TEST_F(Departures, AnOwnerStaysUntilItsOwnPutIsDecided) {
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(Departures, AWriterThatHasNotHeardOfItsPutsEndConfirmsItsCopy) {
+TEST_F(GracefulStops, AWriterThatHasNotHeardOfItsPutsEndConfirmsItsCopy) {
   rig_.set_latency(0, kForEver);
   rig_.start_put({1, 1});
   stop(1);
   EXPECT_TRUE(goes(1));
 }
 
-TEST_F(Departures, AnOwnPutThatIsGivenUpBeforeItIsSentKeepsNoOwner) {
+TEST_F(GracefulStops, AnOwnPutThatIsGivenUpBeforeItIsSentKeepsNoOwner) {
   // Without a lease, the saved value would keep it.
   rig_.call(0, protocol::Erase{.deadline = rig_.now() + 5s, .keys = {{}}});
   rig_.set_latency(0, kForEver);
@@ -170,7 +170,7 @@ TEST_F(Departures, AnOwnPutThatIsGivenUpBeforeItIsSentKeepsNoOwner) {
 }
 
 // It has missed that its copy was moved away, and hears of that only after the order to repair.
-TEST_F(Departures, AnOwnerStaysWhileItsRepairIsUndecidedWhateverElseItHearsOfTheValue) {
+TEST_F(GracefulStops, AnOwnerStaysWhileItsRepairIsUndecidedWhateverElseItHearsOfTheValue) {
   const owner::Copy& copy = *saved_copy(0);
   const protocol::Record record{copy.value, {rig_.owner(1).report(rig_.now()).incarnation}};
   rig_.set_full(true);
@@ -184,7 +184,7 @@ TEST_F(Departures, AnOwnerStaysWhileItsRepairIsUndecidedWhateverElseItHearsOfThe
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(Departures, AnOwnerThatIsToldToStopInTheMiddleOfARepairAdoptsNothing) {
+TEST_F(GracefulStops, AnOwnerThatIsToldToStopInTheMiddleOfARepairAdoptsNothing) {
   const owner::Copy& copy = *saved_copy(0);
   rig_.set_full(true);
   tell(copy, protocol::Repair{{copy.value, copy.holders}, copy.holders[1]});
@@ -194,9 +194,9 @@ TEST_F(Departures, AnOwnerThatIsToldToStopInTheMiddleOfARepairAdoptsNothing) {
 }
 
 // The first owner never hears that the other copy has moved from its partner to the third owner.
-class DeparturesAfterAMove : public Departures {
+class GracefulStopsAfterAMove : public GracefulStops {
  protected:
-  DeparturesAfterAMove() : Departures(3) {}
+  GracefulStopsAfterAMove() : GracefulStops(3) {}
 
   void move_copy() {
     rig_.set_latency(0, kForEver);
@@ -215,7 +215,7 @@ class DeparturesAfterAMove : public Departures {
   const size_t third_ = 3 - partner_;
 };
 
-TEST_F(DeparturesAfterAMove, ACachedCopyTakesAHoldersPlaceOnlyOnceItHasBeenRead) {
+TEST_F(GracefulStopsAfterAMove, ACachedCopyTakesAHoldersPlaceOnlyOnceItHasBeenRead) {
   rig_.call(third_,
             protocol::Read{.deadline = rig_.now() + 5s, .budget_bytes = kMiB, .keys = {{}}});
   ASSERT_EQ(rig_.owner(third_).copies().size(), 1);
@@ -228,13 +228,13 @@ TEST_F(DeparturesAfterAMove, ACachedCopyTakesAHoldersPlaceOnlyOnceItHasBeenRead)
   EXPECT_EQ(rig_.pulls(), pulls + 1);
 }
 
-TEST_F(DeparturesAfterAMove, AFormerHolderDoesNotCount) {
+TEST_F(GracefulStopsAfterAMove, AFormerHolderDoesNotCount) {
   move_copy();
   stop(0);
   EXPECT_FALSE(goes(0));
 }
 
-TEST_F(DeparturesAfterAMove, TheHoldersDoNotBothGoIfTheFormerHolderMissesTheNewsToo) {
+TEST_F(GracefulStopsAfterAMove, TheHoldersDoNotBothGoIfTheFormerHolderMissesTheNewsToo) {
   rig_.set_latency(partner_, kForEver);
   move_copy();
   ASSERT_NE(saved_copy(partner_), nullptr);
@@ -244,7 +244,7 @@ TEST_F(DeparturesAfterAMove, TheHoldersDoNotBothGoIfTheFormerHolderMissesTheNews
   EXPECT_FALSE(has_third_gone && goes(0));
 }
 
-TEST_F(DeparturesAfterAMove, AnOlderOwnerThatCannotGoHoldsUpNoneWithWhichItSharesNothing) {
+TEST_F(GracefulStopsAfterAMove, AnOlderOwnerThatCannotGoHoldsUpNoneWithWhichItSharesNothing) {
   rig_.set_latency(partner_, kForEver);
   stop(partner_);
   rig_.pass(1s);
@@ -252,7 +252,7 @@ TEST_F(DeparturesAfterAMove, AnOlderOwnerThatCannotGoHoldsUpNoneWithWhichItShare
   EXPECT_TRUE(goes(third_));
 }
 
-TEST_F(DeparturesAfterAMove, AnOwnerGoesOnceTheNewsHasCome) {
+TEST_F(GracefulStopsAfterAMove, AnOwnerGoesOnceTheNewsHasCome) {
   move_copy();
   stop(0);
   rig_.set_latency(0, 0s);
@@ -260,7 +260,7 @@ TEST_F(DeparturesAfterAMove, AnOwnerGoesOnceTheNewsHasCome) {
   EXPECT_TRUE(goes(0));
 }
 
-TEST_F(DeparturesAfterAMove, AnOwnerAsksAgainThoughItsSlotsKeepGrowing) {
+TEST_F(GracefulStopsAfterAMove, AnOwnerAsksAgainThoughItsSlotsKeepGrowing) {
   move_copy();
   stop(0);
   rig_.set_latency(0, 0s);

@@ -1,4 +1,4 @@
-#include "owner/core/masters/allegiance.h"
+#include "owner/core/masters/fleet_selector.h"
 
 #include <algorithm>
 
@@ -6,26 +6,26 @@
 
 namespace poolkv::owner {
 
-using protocol::Affiliation;
+using protocol::CheckInReply;
 using protocol::FleetId;
 
-void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Time now) {
-  links_.at(link).disk = affiliation.disk;
+void FleetSelector::on_check_in_reply(LinkId link, const CheckInReply& check_in_reply, Time now) {
+  links_.at(link).disk = check_in_reply.disk;
   links_.at(link).heard = now;
-  if (affiliation.asked > now - protocol::kLateAnswer) {
+  if (check_in_reply.asked > now - protocol::kLateAnswer) {
     links_.at(link).answered_in_time = now;
   }
-  if (affiliation.fleet == FleetId{}) {
+  if (check_in_reply.fleet == FleetId{}) {
     return;
   }
-  links_.at(link).said = affiliation;
-  if (root_heard_ == Time{} || (affiliation.fleet == own_.fleet && affiliation.leads_root)) {
+  links_.at(link).said = check_in_reply;
+  if (root_heard_ == Time{} || (check_in_reply.fleet == own_.fleet && check_in_reply.leads_root)) {
     root_heard_ = now;
   }
   take_news();
 }
 
-bool Allegiance::choose(Time now) {
+bool FleetSelector::choose(Time now) {
   if (has_chosen()) {
     return false;
   }
@@ -40,14 +40,14 @@ bool Allegiance::choose(Time now) {
   return false;
 }
 
-bool Allegiance::resume(FleetId fleet) {
+bool FleetSelector::resume(FleetId fleet) {
   if (!has_chosen()) {
     own_.fleet = fleet;
   }
   return has_chosen() && own_.fleet == fleet;
 }
 
-bool Allegiance::has_found_root() const {
+bool FleetSelector::has_found_root() const {
   return std::ranges::any_of(links_, [&](const auto& entry) {
     const Link& link = entry.second;
     return link.said.fleet == own_.fleet && link.said.leads_root &&
@@ -56,13 +56,13 @@ bool Allegiance::has_found_root() const {
   });
 }
 
-bool Allegiance::is_own(LinkId link) const {
+bool FleetSelector::is_own(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() && found->second.is_at_masters_address &&
          found->second.said.fleet == own_.fleet;
 }
 
-protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
+protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   const Link& link = links_.at(id);
   const bool is_answered =
       link.said.fleet != FleetId{} && now - link.answered_in_time < protocol::kCheckInTimeout;
@@ -79,7 +79,7 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
 
 // The founders of two fleets have the same ids, so a master is told only of its own fleet's. One
 // that has none yet is told of this owner's, and so is one that has missed a reset.
-std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const {
+std::vector<MasterId> FleetSelector::disks_heard(const Link& asker, Time now) const {
   const FleetId fleet = asker.said.fleet != FleetId{} ? asker.said.fleet : own_.fleet;
   std::vector<MasterId> disks;
   for (const auto& [id, link] : links_) {
@@ -93,14 +93,14 @@ std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const
   return disks;
 }
 
-bool Allegiance::is_orphaned(Time now) const {
+bool FleetSelector::is_orphaned(Time now) const {
   return has_chosen() && std::ranges::none_of(links_, [&](const auto& entry) {
            const Link& link = entry.second;
            return link.said.fleet == own_.fleet && now - link.heard < kMasterGoneAfter;
          });
 }
 
-std::vector<LinkId> Allegiance::foreign_links() const {
+std::vector<LinkId> FleetSelector::foreign_links() const {
   std::vector<LinkId> foreign;
   for (const auto& [id, link] : links_) {
     if (has_chosen() && link.said.fleet != FleetId{} && link.said.fleet != own_.fleet) {
@@ -110,9 +110,9 @@ std::vector<LinkId> Allegiance::foreign_links() const {
   return foreign;
 }
 
-std::optional<Affiliation> Allegiance::successor(Time now) const {
+std::optional<CheckInReply> FleetSelector::successor(Time now) const {
   for (const LinkId id : foreign_links()) {
-    const Affiliation& other = links_.at(id).said;
+    const CheckInReply& other = links_.at(id).said;
     const bool is_by_founding = now - root_heard_ > kRootGoneAfter && other.leads_root &&
                                 has_most_of(addresses_of_masters(), other.fleet) &&
                                 !has_most_of(configured_, own_.fleet);
@@ -123,11 +123,11 @@ std::optional<Affiliation> Allegiance::successor(Time now) const {
   return std::nullopt;
 }
 
-bool Allegiance::is_kin(const Affiliation& other) const {
+bool FleetSelector::is_kin(const CheckInReply& other) const {
   return own_.origin != FleetId{} && other.origin == own_.origin;
 }
 
-void Allegiance::take_news() {
+void FleetSelector::take_news() {
   for (const auto& [id, link] : links_) {
     if (link.said.fleet == own_.fleet && link.said.version > own_.version &&
         !link.said.masters.empty()) {
@@ -142,7 +142,7 @@ void Allegiance::take_news() {
 }
 
 // The configured ones stand in until a master has told them.
-Allegiance::Addresses Allegiance::addresses_of_masters() const {
+FleetSelector::Addresses FleetSelector::addresses_of_masters() const {
   Addresses addresses;
   for (const protocol::MasterInfo& master : own_.masters) {
     addresses.insert(master.address);
@@ -151,7 +151,7 @@ Allegiance::Addresses Allegiance::addresses_of_masters() const {
 }
 
 // A master that answers at two of them counts once.
-bool Allegiance::has_most_of(const Addresses& addresses, FleetId fleet) const {
+bool FleetSelector::has_most_of(const Addresses& addresses, FleetId fleet) const {
   std::set<std::string_view> names;
   for (const auto& [id, link] : links_) {
     if (link.said.fleet == fleet && addresses.contains(link.master.address)) {

@@ -1,11 +1,11 @@
-#include "master/daemon/reception.h"
+#include "master/daemon/acceptor.h"
 
 #include <pthread.h>
 
 namespace poolkv::master {
 
-Reception::Reception(const std::string& name, Format oldest, const net::Credentials& credentials,
-                     Fd socket, Homes homes)
+Acceptor::Acceptor(const std::string& name, Format oldest, const net::Credentials& credentials,
+                   Fd socket, Homes homes)
     : homes_(std::move(homes)),
       links_(loop_, {net::Role::kMaster, name, {.oldest = oldest}}, credentials, *this) {
   links_.accept_from(std::move(socket));

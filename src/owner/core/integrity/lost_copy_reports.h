@@ -8,9 +8,9 @@
 namespace poolkv::owner {
 
 // Takes this owner off the records of values that it has no good copy of.
-class Disowns {
+class LostCopyReports {
  public:
-  Disowns(Context& context, const Copies& copies, Lookups& lookups, ShardWrites& writes)
+  LostCopyReports(Context& context, const Copies& copies, Lookups& lookups, ShardWrites& writes)
       : context_(context), copies_(copies), lookups_(lookups), writes_(writes) {}
 
   // The record has named this owner, whose copy is gone.

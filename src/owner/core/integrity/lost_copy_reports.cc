@@ -1,11 +1,11 @@
-#include "owner/core/integrity/disowns.h"
+#include "owner/core/integrity/lost_copy_reports.h"
 
 #include "base/sabotage.h"
 #include "protocol/timing.h"
 
 namespace poolkv::owner {
 
-void Disowns::disown(const protocol::Value& value) {
+void LostCopyReports::disown(const protocol::Value& value) {
   if (!enforced(Safeguard::kDisown) || !under_way_.insert(value.id).second) {
     return;
   }
@@ -16,7 +16,7 @@ void Disowns::disown(const protocol::Value& value) {
                  [this, value](protocol::WriteOutcome /*outcome*/) { under_way_.erase(value.id); });
 }
 
-void Disowns::on_record(const protocol::Record& record) {
+void LostCopyReports::on_record(const protocol::Record& record) {
   if (!protocol::names(record.holders, context_.self)) {
     return;
   }
@@ -25,7 +25,7 @@ void Disowns::on_record(const protocol::Record& record) {
   }
 }
 
-void Disowns::ask_shard(const Digest& key) {
+void LostCopyReports::ask_shard(const Digest& key) {
   if (!lookups_.is_pending(key)) {
     lookups_.ask({key}, context_.now + protocol::kServingLease, [](const Answer& /*answer*/) {});
   }

@@ -1,6 +1,6 @@
-// A leader sees only its own links, and an heir that fails to be elected has deposed it all the
-// same. So each replica finds out whether it could be elected, and could commit. It tells its
-// descent to every master, in rounds, and those that can vote and write say that they back it.
+// A leader sees only its own links, and a transfer target that fails to be elected has deposed it
+// all the same. So each replica finds out whether it could be elected, and could commit. It tells
+// its descent to every master, in rounds, and those that can vote and write say that they back it.
 #pragma once
 
 #include <map>
@@ -10,7 +10,7 @@
 namespace poolkv::consensus {
 
 // It counts in rounds and not in time, since a master that is run late also asks more seldom.
-class Backers {
+class ReachableVoters {
  public:
   void on_heard(MasterId master, uint64_t round) { until_[master] = round + kRoundsRemembered; }
 

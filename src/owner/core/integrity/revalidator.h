@@ -6,9 +6,9 @@
 namespace poolkv::owner {
 
 // Sees to it that a copy without a grant gets one, or is ended.
-class Auditor {
+class Revalidator {
  public:
-  Auditor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups);
+  Revalidator(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups);
 
   // For all of a shard's copies, after each new epoch.
   AuditPlan& plan() { return plan_; }

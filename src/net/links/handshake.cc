@@ -1,4 +1,4 @@
-#include "net/links/greeting.h"
+#include "net/links/handshake.h"
 
 #include <algorithm>
 
@@ -21,31 +21,31 @@ bool is_printable(char letter) {
 
 }  // namespace
 
-Bytes encode_greeting(const Greeting& greeting) {
-  Bytes out = encode(Preamble{.newest = greeting.formats.newest});
-  encode(greeting.role, out);
-  encode(greeting.name, out);
-  if (!greeting.offers_only_format_10()) {
-    encode(greeting.formats.oldest, out);
+Bytes encode_handshake(const Handshake& handshake) {
+  Bytes out = encode(Preamble{.newest = handshake.formats.newest});
+  encode(handshake.role, out);
+  encode(handshake.name, out);
+  if (!handshake.offers_only_format_10()) {
+    encode(handshake.formats.oldest, out);
   }
   return out;
 }
 
-Result<Greeting> decode_greeting(ByteSpan payload) {
+Result<Handshake> decode_handshake(ByteSpan payload) {
   const Error foreign{ErrorCode::kInvalidArgument, "it does not speak poolkv's control protocol"};
   Decoder decoder(payload, kOldestFormat);
   Preamble preamble;
   if (!decoder.read(preamble) || preamble.magic != kMagic) {
     return foreign;
   }
-  Greeting greeting{.formats = {preamble.newest, preamble.newest}};
-  const bool is_whole = decoder.read(greeting.role) && decoder.read(greeting.name) &&
-                        (preamble.newest <= Format::k10 || decoder.read(greeting.formats.oldest));
-  if (!is_whole || !decoder.done() || greeting.role > Role::kOperator ||
-      !std::ranges::all_of(greeting.name, is_printable)) {
+  Handshake handshake{.formats = {preamble.newest, preamble.newest}};
+  const bool is_whole = decoder.read(handshake.role) && decoder.read(handshake.name) &&
+                        (preamble.newest <= Format::k10 || decoder.read(handshake.formats.oldest));
+  if (!is_whole || !decoder.done() || handshake.role > Role::kOperator ||
+      !std::ranges::all_of(handshake.name, is_printable)) {
     return foreign;
   }
-  return greeting;
+  return handshake;
 }
 
 Result<Format> agree_on_format(FormatRange ours, FormatRange theirs) {

@@ -1,4 +1,4 @@
-#include "master/core/retention/memory_market.h"
+#include "master/core/retention/retention_solver.h"
 
 namespace poolkv::master {
 namespace {
@@ -34,7 +34,7 @@ double lru_seconds(std::span<const Forecast> forecasts, double memory_bytes) {
 
 }  // namespace
 
-MemoryMarket::MemoryMarket(std::span<const Forecast> forecasts, double memory_bytes)
+RetentionSolver::RetentionSolver(std::span<const Forecast> forecasts, double memory_bytes)
     : lifetime_seconds_(lru_seconds(forecasts, memory_bytes)),
       lifetime_bucket_(protocol::age_bucket(duration_cast<Duration>(lifetime_seconds_ * 1s))) {
   while (options_.size() < kAgeBuckets &&
@@ -58,7 +58,7 @@ MemoryMarket::MemoryMarket(std::span<const Forecast> forecasts, double memory_by
 }
 
 // A soft maximum, so that noise does not throw the choice to and fro.
-MemoryMarket::Choice MemoryMarket::choose(const Forecast& forecast) const {
+RetentionSolver::Choice RetentionSolver::choose(const Forecast& forecast) const {
   ByAge gains{};
   for (size_t age = 0; age < options_.size(); ++age) {
     gains[age] = forecast.hits[age] - rent_ * forecast.seconds_held[age] -

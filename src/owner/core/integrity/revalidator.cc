@@ -1,4 +1,4 @@
-#include "owner/core/integrity/auditor.h"
+#include "owner/core/integrity/revalidator.h"
 
 namespace poolkv::owner {
 
@@ -23,17 +23,17 @@ protocol::Record record_of(const Copy& copy) {
 
 }  // namespace
 
-Auditor::Auditor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
+Revalidator::Revalidator(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
     : context_(context),
       links_(links),
       copies_(copies),
       lookups_(lookups),
       plan_(context, links,
-            {.list = std::bind_front(&Auditor::list, this),
-             .grant_again = std::bind_front(&Auditor::grant_again, this),
-             .look_up = std::bind_front(&Auditor::look_up, this)}) {}
+            {.list = std::bind_front(&Revalidator::list, this),
+             .grant_again = std::bind_front(&Revalidator::grant_again, this),
+             .look_up = std::bind_front(&Revalidator::look_up, this)}) {}
 
-std::vector<AuditPlan::Item> Auditor::list(GroupId shard) const {
+std::vector<AuditPlan::Item> Revalidator::list(GroupId shard) const {
   std::vector<AuditPlan::Item> items;
   for (const SlotId slot : copies_.in_shard(shard)) {
     if (const Copy& copy = copies_.by_slot()[raw(slot)]; is_here_or_due(copy)) {
@@ -45,18 +45,18 @@ std::vector<AuditPlan::Item> Auditor::list(GroupId shard) const {
 }
 
 // The leader has told of every change to the record since its sums, as it does to any holder.
-void Auditor::grant_again(GroupId /*shard*/, WriteId value) {
+void Revalidator::grant_again(GroupId /*shard*/, WriteId value) {
   if (const Hold copy = copies_.find(value); copy && copy->role == Role::kSaved) {
     copies_.apply_record(*copy, record_of(*copy), /*granted=*/true);
   }
 }
 
-bool Auditor::look_up(GroupId /*shard*/, WriteId value) {
+bool Revalidator::look_up(GroupId /*shard*/, WriteId value) {
   const Copy* copy = copies_.peek(value);
   return copy != nullptr && audit(*copy);
 }
 
-void Auditor::keep_as_cache(Copy& copy, Role former) {
+void Revalidator::keep_as_cache(Copy& copy, Role former) {
   if (copy.role != former) {
     return;
   }
@@ -66,7 +66,7 @@ void Auditor::keep_as_cache(Copy& copy, Role former) {
   audit(copy);
 }
 
-bool Auditor::audit(const Copy& copy) {
+bool Revalidator::audit(const Copy& copy) {
   const GroupId shard = context_.shard_of(copy.value.key);
   if (!is_here_or_due(copy) || copies_.has_current_grant(copy) || !links_.can_ask(shard)) {
     return false;

@@ -1,4 +1,4 @@
-#include "owner/core/repair/departure.h"
+#include "owner/core/repair/graceful_stop.h"
 
 #include "base/sabotage.h"
 
@@ -15,13 +15,13 @@ constexpr size_t kMostBeingVerified = 4;
 
 }  // namespace
 
-void Departure::begin() {
+void GracefulStop::begin() {
   stage_ = Stage::kStopping;
   began_ = context_.now;
   fleet_.leave();
 }
 
-void Departure::ask_others() {
+void GracefulStop::ask_others() {
   if (stage_ != Stage::kStopping) {
     return;
   }
@@ -33,7 +33,7 @@ void Departure::ask_others() {
   }
 }
 
-Departure::Questions Departure::next_questions() {
+GracefulStop::Questions GracefulStop::next_questions() {
   Questions questions;
   const size_t end = std::min(copies_.slot_count(), next_slot_ + kSlotsPerRound);
   for (; next_slot_ < end; ++next_slot_) {
@@ -55,7 +55,7 @@ Departure::Questions Departure::next_questions() {
 }
 
 // To ask a former partner would only make it forget the answers that it has had.
-void Departure::end_lap() {
+void GracefulStop::end_lap() {
   next_slot_ = 0;
   std::erase_if(partners_, [](const auto& entry) { return !entry.second.is_named; });
   for (auto& [incarnation, partner] : partners_) {
@@ -64,7 +64,7 @@ void Departure::end_lap() {
 }
 
 // Even with no values, since only a recent answer counts.
-void Departure::ask(Incarnation partner, std::span<const WriteId> values) {
+void GracefulStop::ask(Incarnation partner, std::span<const WriteId> values) {
   do {
     const auto some = values.first(std::min(values.size(), protocol::kMostValuesInNote));
     fleet_.post(partner,
@@ -74,7 +74,7 @@ void Departure::ask(Incarnation partner, std::span<const WriteId> values) {
 }
 
 // Of owners that stop together the oldest goes first, or each would undo the other's answers.
-void Departure::on_leaving(const protocol::Leaving& leaving) {
+void GracefulStop::on_leaving(const protocol::Leaving& leaving) {
   const bool stays =
       stage_ == Stage::kServing || (stage_ == Stage::kStopping && leaving.sender < context_.self);
   if (!stays || leaving.values.size() > protocol::kMostValuesInNote) {
@@ -87,7 +87,7 @@ void Departure::on_leaving(const protocol::Leaving& leaving) {
   fleet_.post(leaving.sender, staying);
 }
 
-void Departure::on_staying(const protocol::Staying& staying) {
+void GracefulStop::on_staying(const protocol::Staying& staying) {
   const auto found = partners_.find(staying.sender);
   if (found == partners_.end() || staying.asked_at > context_.now ||
       staying.withdrawals < found->second.withdrawals) {
@@ -107,7 +107,7 @@ void Departure::on_staying(const protocol::Staying& staying) {
   verify_more(staying.sender, partner);
 }
 
-void Departure::verify_more(Incarnation holder, Partner& partner) {
+void GracefulStop::verify_more(Incarnation holder, Partner& partner) {
   while (!partner.to_verify.empty() && partner.being_verified.size() < kMostBeingVerified) {
     const WriteId value = partner.to_verify.front();
     partner.to_verify.pop_front();
@@ -118,13 +118,13 @@ void Departure::verify_more(Incarnation holder, Partner& partner) {
       partner.values[value] = Word::kHasReadIt;
     } else if (partner.being_verified.insert(value).second) {
       verifier_.verify({copy->value, {holder}},
-                       std::bind_front(&Departure::on_verified, this, holder, value));
+                       std::bind_front(&GracefulStop::on_verified, this, holder, value));
     }
   }
 }
 
 // After a failure the next lap asks for the value again, since the holder may only have been slow.
-void Departure::on_verified(Incarnation holder, WriteId value, bool is_good) {
+void GracefulStop::on_verified(Incarnation holder, WriteId value, bool is_good) {
   const auto found = partners_.find(holder);
   if (found == partners_.end()) {
     return;
@@ -137,7 +137,7 @@ void Departure::on_verified(Incarnation holder, WriteId value, bool is_good) {
   verify_more(holder, partner);
 }
 
-bool Departure::try_to_go(bool is_overdue) {
+bool GracefulStop::try_to_go(bool is_overdue) {
   const auto keeps_it_here = [&](const Copy& copy) {
     return may_be_last(copy) && (!is_overdue || enforced(Safeguard::kKeepLastCopies));
   };
@@ -147,7 +147,7 @@ bool Departure::try_to_go(bool is_overdue) {
   return stage_ == Stage::kGone;
 }
 
-bool Departure::is_drained() const {
+bool GracefulStop::is_drained() const {
   const Space& space = copies_.space();
   const size_t kept = space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
                       space.count(BlockState::kPending);
@@ -155,18 +155,18 @@ bool Departure::is_drained() const {
          (kept == 0 || fleet_.live_machines() < context_.settings.replicas);
 }
 
-bool Departure::is_or_may_be_holder() const {
+bool GracefulStop::is_or_may_be_holder() const {
   return std::ranges::any_of(copies_.by_slot(), [](const Copy& copy) {
     return !copy.ended && (copy.offers > 0 || copy.role == Role::kSaved);
   });
 }
 
-size_t Departure::last_copies() const {
+size_t GracefulStop::last_copies() const {
   return std::ranges::count_if(copies_.by_slot(),
                                [&](const Copy& copy) { return may_be_last(copy); });
 }
 
-bool Departure::may_be_last(const Copy& copy) const {
+bool GracefulStop::may_be_last(const Copy& copy) const {
   const auto has_it = [&](Incarnation holder) { return can_count_on(holder, copy.value.id); };
   const auto is_elsewhere = [&] {
     // An old record may name a holder that has been dismissed, and has not heard of that either.
@@ -177,7 +177,7 @@ bool Departure::may_be_last(const Copy& copy) const {
   return !copy.ended && (copy.offers > 0 || (copy.role == Role::kSaved && !is_elsewhere()));
 }
 
-bool Departure::can_count_on(Incarnation holder, WriteId value) const {
+bool GracefulStop::can_count_on(Incarnation holder, WriteId value) const {
   const auto found = partners_.find(holder);
   if (found == partners_.end() || fleet_.find(holder) == nullptr) {
     return false;

@@ -1,20 +1,20 @@
 // A master that is cut off from the root's leader would never hear that an owner has died or
-// joined. Owners talk to every master, so it has one of them fetch a bulletin from there.
+// joined. Owners talk to every master, so it has one of them fetch a relayed roster from there.
 #pragma once
 
 #include <optional>
 
-#include "base/chronicle.h"
+#include "consensus/recovery/commit_history.h"
 #include "master/core/membership/shard_map.h"
 #include "protocol/fleet.h"
 
 namespace poolkv::master {
 
 // The root's committed state at one index, as far as shards need it.
-struct Bulletin {
+struct RelayedRoster {
   LogIndex version{};
-  Lineage lineage;
-  Chronicle chronicle;
+  MembershipHistory membership_history;
+  CommitHistory commit_history;
   Incarnation newest{};
   std::vector<protocol::Member> members;
   ShardMap shard_map;
@@ -22,7 +22,9 @@ struct Bulletin {
 };
 
 // Only the masters of one fleet know `key`, so the owner can neither forge nor change it.
-protocol::SealedBulletin seal(const Bulletin& bulletin, const DigestSecret& key, LinkId asker);
-std::optional<Bulletin> unseal(const protocol::SealedBulletin& sealed, const DigestSecret& key);
+protocol::SealedRelayedRoster seal(const RelayedRoster& relayed_roster, const DigestSecret& key,
+                                   LinkId asker);
+std::optional<RelayedRoster> unseal(const protocol::SealedRelayedRoster& sealed,
+                                    const DigestSecret& key);
 
 }  // namespace poolkv::master

@@ -1,4 +1,4 @@
-#include "client/attach/lone_mapping.h"
+#include "client/attach/guarded_mapping.h"
 
 #include <pthread.h>
 #include <sys/mman.h>
@@ -161,7 +161,7 @@ Result<MutableByteSpan> map_alone(size_t bytes, size_t alignment, Map map) {
   const MutableByteSpan mapping(start, bytes);
   if (!map(pages_of(mapping))) {
     const Error error = mapping_error();
-    unmap_alone(mapping);
+    unmap_guarded(mapping);
     return error;
   }
   pool::add_fork_fence(pages_of(mapping));
@@ -196,14 +196,14 @@ bool map_again_at(std::byte* start, ByteSpan in_pool, pool::Access access) {
 
 }  // namespace
 
-Result<MutableByteSpan> map_fresh_pages_alone(size_t bytes) {
+Result<MutableByteSpan> map_fresh_pages_guarded(size_t bytes) {
   const size_t alignment = bytes >= pool::kHugePageBytes ? pool::kHugePageBytes : getpagesize();
   return map_alone(bytes, alignment, [](MutableByteSpan pages) {
     return map_own_pages(pages.data(), pages.size()) != nullptr;
   });
 }
 
-Result<MappedParts> map_again_alone(std::span<const ByteSpan> parts, pool::Access access) {
+Result<MappedParts> map_again_guarded(std::span<const ByteSpan> parts, pool::Access access) {
   const size_t page_bytes = getpagesize();
   std::vector<size_t> offsets;
   size_t end = 0;
@@ -259,7 +259,7 @@ void revoke_access(MutableByteSpan mapping) {
   }
 }
 
-void unmap_alone(MutableByteSpan mapping) {
+void unmap_guarded(MutableByteSpan mapping) {
   if (!mapping.empty()) {
     revoke_access(mapping);
     addresses().give_back(mapping.data());
