@@ -26,7 +26,7 @@ any value cannot be repaired serves, but is not ready. `Renewed` has a byte more
 
 **What failed.** Two versions tried to tell a fleet's shutdown from a fault, so that its last owners would end by themselves. The first left when the others were silent,
 or the masters away for ten seconds. The second still left when it had heard from nobody for that long, or when [all others were leaving](bug-57-all-owners-stop-at-once.md).
-Nothing that an owner can see tells the two apart, so it no longer tries: it goes only on [another holder's word](../docs/internals/protocol.md#stopping-an-owner), or at a second signal.
+Nothing that an owner can see tells the two apart, so it no longer tries: it goes only on [another holder's word](../spec/owners.md#stopping-an-owner), or at a second signal.
 `test_rolling_upgrades.py` has a test for each case, which failed before.
 
 That costs two new notes between owners, and a second signal for a fleet's last owners, or its only one. `poolkv down` kills, and is as quick as before. With a

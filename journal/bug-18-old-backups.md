@@ -9,7 +9,7 @@
 give the false history away, since it soon has the same ones or higher.
 
 **The fix.** Each change of members and each reset leaves a stamp, and owners and masters refuse a history that lacks one which they have seen.
-[consensus.md](../docs/internals/consensus.md#backups-from-before-a-change-of-members) has the rules. Refusing was not enough by itself. The false
+[consensus.md](../spec/recovery.md#backups-from-before-a-change-of-members) has the rules. Refusing was not enough by itself. The false
 history has entries under the true one's ids, so the backup's log is replaced by a snapshot, and its records on disk are told apart by a *branch*. And
 its floor is false, so it could have helped a good but lagging disk to an election.
 

@@ -11,7 +11,7 @@ which the other holder was live, so both holders of a value left.
 
 **Fix.**
 
-- A stopping owner goes only on [the word of another holder](../docs/internals/protocol.md#stopping-an-owner). Of owners that stop together the oldest
+- A stopping owner goes only on [the word of another holder](../spec/owners.md#stopping-an-owner). Of owners that stop together the oldest
   goes, its successor takes the last copies of the others, and so the upgrade ends by itself. This holds whatever has deleted the pods.
 - The grace period ends in SIGKILL, so it is now a year instead of a day: a person gives values up, and no clock does.
 - Such an upgrade still refuses puts for a while, and evicts unpinned values that the first successors have no room for. So the chart refuses to begin

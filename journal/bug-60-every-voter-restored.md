@@ -8,7 +8,7 @@ for pinned values, although the owners had seen them saved. The guarantees said 
 **The cause.** The owners were witnesses only of [changes of members](bug-18-old-backups.md).
 
 **The fix.** They now also remember the latest entry that they have seen committed, and a log that lacks it does not lead.
-[consensus.md](../docs/internals/consensus.md#backups-of-every-voter) has the rules. A term and an index would not do. A backup of a stopped master
+[consensus.md](../spec/recovery.md#backups-of-every-voter) has the rules. A term and an index would not do. A backup of a stopped master
 begins its next term at the same index as the true history did, and its log may outgrow the true one while the owners are unheard.
 
 **What the simulator found in the first version.** An owner's word that came during a campaign stopped the new leader only at its next tick,

@@ -15,7 +15,7 @@ four replicas, two restarts and elections only, and asked that no term have two 
 
 - **Just after a change of voters, with one old disk.** D has been added to A, B and C, and A does not know that this is committed. A wins a term with B's vote alone, which is a
   quorum of three. B comes back from a backup, takes its floor from C and D, who know nothing of that term, and votes in it again. That is within the promises, so
-  a stop would have become a lost write. The two must therefore know that the change is [sealed](../docs/internals/consensus.md#moves), and today only a leader knows that.
+  a stop would have become a lost write. The two must therefore know that the change is [sealed](../src/consensus/README.md#moves), and today only a leader knows that.
 - **With two old disks.** A candidate still counts the votes that both have forgotten. That is within the promises for six voters, and four survive it today.
   A leader forgets a master's acknowledgements when it hears of a new run, but a candidate keeps its votes. With candidates that give up then, this error went, and the first stayed.
 

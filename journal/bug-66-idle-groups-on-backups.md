@@ -8,7 +8,7 @@ disks back. The others acknowledged puts meanwhile, so they stopped on the right
 **The cause.** [Bug 60's verdict](bug-60-every-voter-restored.md) was for each group alone. But one log holds all groups, so disks go back whole.
 
 **The fix.** An owner uses no group of a newly linked master that lacks something which it has seen, unless some voter has that.
-[consensus.md](../docs/internals/consensus.md#backups-of-every-voter) has the rules. Whatever the backups commit by themselves, no owner is a witness of it, so the right disks can
+[consensus.md](../spec/recovery.md#backups-of-every-voter) has the rules. Whatever the backups commit by themselves, no owner is a witness of it, so the right disks can
 return. A reset empties only the groups that are lost, and the rest then serve again with their values.
 
 **What we did not do.** To have such a master lead nothing is simpler. But it cannot tell a backup from a follower that lags until a census has ended, and

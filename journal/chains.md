@@ -3,7 +3,7 @@
 **The problem.** Each key of a `match` had its own message, table entry, closure and timer at the owner, and the client sent one batch of 1,024 after another.
 A million tokens' 16,000 keys took 46 ms. We also took the keys for much of the masters' cost at 600 hosts.
 
-**The choice.** A lookup that wants no grant needs no epoch and no state, so a call's keys go to each master [as one message](../docs/internals/protocol.md#chains).
+**The choice.** A lookup that wants no grant needs no epoch and no state, so a call's keys go to each master [as one message](../src/owner/core/metadata/README.md#chains).
 Anything unusual falls back to single keys, so the rules for tombstones, quorums and late answers are still written once. A late chain is not sent again, which would double the load of
 a master that is slow. Its keys become pending lookups whose answer is the chain's.
 

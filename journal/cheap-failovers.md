@@ -10,7 +10,7 @@ keys, one master's death cost 6.7 million lookups, just when the others were bus
 | The new leader walks its table for each owner's records | 350,000 records for each shard, on a writer that has just taken over. |
 | **Sums of fingerprints** | Chosen, and the only one built. It compares states and not histories, so it is right after any fault, and decays bucket by bucket into the old way. |
 
-[protocol.md](../docs/internals/protocol.md#after-a-new-epoch) has the rules. A replica pays one more cache line for each holder of a change, and 256 bytes for each owner and shard. That was not timed by itself.
+[protocol.md](../src/owner/core/integrity/README.md#after-a-new-epoch) has the rules. A replica pays one more cache line for each holder of a change, and 256 bytes for each owner and shard. That was not timed by itself.
 A wrong sum matches once in 2^64. Leaving out two of a bucket's *n* copies has *n*²/2 chances, so about 2^-54 with 37 copies, and only where more than two have changed.
 
 ## What was not obvious

@@ -41,5 +41,5 @@ All 12 handovers hit in each.
 Three runs at 42721a13 on a quiet VM with 32 Zen 3 cores gave no figure. With GPT-2, four threads and 24 prompts, neither poolkv's half nor LMCache's
 ended within the 190 s that we allowed. Eight or nine cores were busy on average, so they were probably just slow: that processor has no instructions for bfloat16.
 
-In float32, which is now the benchmark's default, DistilGPT2 gave [the figures in the guide](../docs/using/vllm.md#the-benchmark) at 58c6b336. Both aims for a request that hits nothing are missed.
+In float32, which is now the benchmark's default, DistilGPT2 gave [the figures in the guide](engine-figures.md#vllms-connector) at 58c6b336. Both aims for a request that hits nothing are missed.
 We suspect the list of tensors, which is made between two steps, but have no profile.

@@ -51,4 +51,4 @@ So `/healthz` and `/readyz` now answer anybody, and give away one bit each.
 
 Starting the rendered commands by hand would not show that a StatefulSet adopts the founders' claims, that an update gets past
 the probes, or that the Service publishes a master that is not ready. So the tests run the real controllers and scheduler, and replace only
-the kubelet. [kubernetes.md](../docs/operating/kubernetes.md#what-is-tested) lists what that leaves untried.
+the kubelet. [kubernetes.md](../tests/deploy/README.md) lists what that leaves untried.

@@ -4,7 +4,7 @@
 three links' queues from core to core. The consensus thread did every shard's chores and waited for its entries, so link threads were given a lower priority to protect it. Starved masters then
 answered their owners too late ([bug 43](bug-43-groups-go-round.md)).
 
-**The choice** is in [architecture.md](../docs/internals/architecture.md#a-masters-threads). A lane is only a short cut: whatever a link thread cannot answer goes to the writer, which runs the leader's code as it was.
+**The choice** is in [architecture.md](../src/master/README.md#a-masters-threads). A lane is only a short cut: whatever a link thread cannot answer goes to the writer, which runs the leader's code as it was.
 
 ## Decided by argument
 

@@ -4,7 +4,7 @@ The connector for vLLM named weights by their path and a sample of their files, 
 reset that the operator had to ask for. A review got wrong tokens from real servers in three ways: a link
 was repointed between the loading and the sampling; a loader's own settings chose another checkpoint; and
 one server reloaded its weights with a plain reset, and so poisoned every other. Each time the code had
-guessed at the weights from something beside them. [The result](../docs/using/weights.md) has its own page. Only
+guessed at the weights from something beside them. [The result](../docs/using/sharing.md) has its own page. Only
 the chosen designs were built, so the options that lost have reasons and no numbers.
 
 ## Noticing a change

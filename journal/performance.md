@@ -106,7 +106,7 @@ The runs with `--spin` have their own bare copies and goals. A bare copy with `s
 by 12 to 32% at p50.
 
 So by default **the goal is missed up to 1 MiB**. Those blocks come in under the target of 1 ms at p50, and at
-p99 only for 256 KiB, in two runs of three. With [`--spin`](../docs/operating/sizing.md#trading-cores-for-latency) they
+p99 only for 256 KiB, in two runs of three. With [`--spin`](../docs/operating/sizing.md#settings-that-trade-one-thing-for-another) they
 do at p99 too. A get wakes six threads in a row, which takes about 50 µs each, while the bare round trip
 here takes 30 for two: see [wake-ups](wake-ups.md#one-remote-get).
 

@@ -10,7 +10,7 @@ of an EPYC of the Milan generation. The benchmark fills such a machine at half t
 only large differences mean anything. [journal/scaling.md](scaling.md) has the final figures.
 
 **The choice** (`d74c752`) is a token bucket that first attempts fill, as in gRPC's retry throttling. One class serves lookups
-and pulls, and [protocol.md](../docs/internals/protocol.md#retry-budgets) has its rules. It replaced the bound on open rounds, with its set of
+and pulls, and [protocol.md](../src/owner/core/metadata/README.md#retry-budgets) has its rules. It replaced the bound on open rounds, with its set of
 unheard rounds and its queue of keys that were held back.
 
 | Weighed | Why not |

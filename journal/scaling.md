@@ -28,7 +28,7 @@ Their time goes into packets, since each request asks nearly every master. These
 owner's code for links, leases, quorum reads and writes, leave out the bytes, and check every answer.
 
 A request has an engine's three rounds: a match, a restore, and its puts. Nine restores in ten go by the match's hints and ask nothing (`--through-pool`). A save that comes over a second after its miss may add a fourth, which is left out. Chains have 24 or 155 keys on average, of which the last
-fifth is missing, and a host asks for 2,500 keys a second. After a failover, owners [compare their copies](../docs/internals/protocol.md#after-a-new-epoch) with the new leaders.
+fifth is missing, and a host asks for 2,500 keys a second. After a failover, owners [compare their copies](../src/owner/core/integrity/README.md#after-a-new-epoch) with the new leaders.
 [A test](../tests/cluster/benchmarks/test_control_load.py) holds these counts to those of real owners. A round is timed from when it was due until its last answer, and
 the bare round trip is a UDP echo during the same run.
 

@@ -1,4 +1,4 @@
-"""Tests of bugs that are still open. The README's known issues list the same numbers."""
+"""Tests of bugs that are still open. docs/operating/known-issues.md lists the same numbers."""
 
 import time
 from collections.abc import Callable, Iterator

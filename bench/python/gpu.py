@@ -1,6 +1,6 @@
 """Times the vLLM connector's loads and saves of one prefix, and checks every byte.
 
-See docs/using/gpu.md.
+See README.md.
 
 It needs no vLLM. Without a GPU the same code runs on the CPU, with a smaller cache and prefix.
 """

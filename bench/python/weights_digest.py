@@ -1,6 +1,6 @@
 """Times the digest of one rank's share of a Llama of 70 billion parameters.
 
-See docs/using/weights.md.
+See python/poolkv/integrations/README.md.
 """
 
 import argparse

@@ -7,7 +7,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(quickstart LANGUAGES CXX)
 
-find_package(poolkv 0.1 REQUIRED)
+find_package(poolkv 0.2 REQUIRED)
 
 add_executable(quickstart quickstart.cc)
 target_link_libraries(quickstart PRIVATE poolkv::client)

@@ -14,7 +14,7 @@ cp build/compare/chat.txt journal/first-comparison/compare.txt
 python3 bench/python/readme_chart.py $(git rev-parse --short HEAD)
 ```
 
-[bench-vllm.md](bench-vllm.md) has the median and the range of three runs of [vLLM's own benchmark](../../docs/using/vllm.md#the-benchmark).
+[bench-vllm.md](bench-vllm.md) has the median and the range of three runs of [vLLM's own benchmark](../engine-figures.md#vllms-connector).
 
 - The model is tiny and runs on a CPU, so the figures compare the caches' overheads. They say little of a large model on a GPU.
 - The gain is in the median and the mean. The p99 belongs to prompts that nobody has cached, and its ranges with poolkv and without a shared cache overlap.

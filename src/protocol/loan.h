@@ -1,5 +1,5 @@
 // A direct read: the owner asks holders for values, and lends its links to the worker, which
-// receives the bytes straight into its caller's buffers. See docs/internals/protocol.md.
+// receives the bytes straight into its caller's buffers. See spec/reads.md.
 #pragma once
 
 #include <algorithm>

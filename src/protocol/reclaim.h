@@ -1,5 +1,5 @@
 // A pool can outlive its owner's process. The next incarnation is then the heir of those before,
-// and takes their places in the records: see docs/internals/protocol.md.
+// and takes their places in the records: see spec/owners.md.
 #pragma once
 
 #include <vector>

@@ -1,12 +1,13 @@
-"""The README's known issues and the tests that are expected to fail tell of the same bugs."""
+"""The known issues and the tests that are expected to fail tell of the same bugs."""
 
 import re
 
 from harness import ROOT
 
 
-def test_the_readme_lists_exactly_the_bugs_that_tests_excuse():
+def test_the_known_issues_list_exactly_the_bugs_that_tests_excuse():
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
-    rows = re.findall(r"^\| (\d+) \|.*`(test_\w+)` \|$", (ROOT / "README.md").read_text(), re.M)
+    page = (ROOT / "docs/operating/known-issues.md").read_text()
+    rows = re.findall(r"^\| (\d+) \|.*`(test_\w+)` \|$", page, re.M)
     assert {bug for bug, _ in rows} == set(re.findall(r"known_bug\((\d+)", tests))
     assert [name for _, name in rows if f"def {name}(" not in tests] == []

@@ -71,5 +71,5 @@ def test_a_plugin_imports_nothing_of_an_unknown_engine(install, group):
 
 
 def test_the_manual_lists_the_known_versions():
-    page = (ROOT / "docs/using/python.md").read_text()
+    page = (ROOT / "docs/using/engines.md").read_text()
     assert all(f"`{engine}{known}`" in page for engine, known in KNOWN_VERSIONS.items())

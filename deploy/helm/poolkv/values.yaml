@@ -33,7 +33,7 @@ credentials:
 clusterDomain: cluster.local
 
 masters:
-  count: 3  # Each needs a node of its own. journal/scaling.md says how many, and how large.
+  count: 3  # Each needs a node of its own. docs/operating/sizing.md says how many, and how large.
   storage: 20Gi
   storageClass: ""  # By default, the cluster's.
   # Enough for 600 hosts at their full rate. Two cores will do for up to 60.

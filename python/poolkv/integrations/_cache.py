@@ -51,7 +51,7 @@ def _seconds(setting: str, value: object) -> float:
 
 @dataclass
 class CacheSettings:
-    """Those that every engine's configuration takes: see docs/using/python.md."""
+    """Those that every engine's configuration takes: see docs/using/engines.md."""
 
     socket: str | None = None
     namespace: str = ""

@@ -12,7 +12,7 @@ from packaging.specifiers import SpecifierSet
 from packaging.version import InvalidVersion, Version
 
 # Widen one only after `make test-integrations` has passed on the new version.
-# docs/using/python.md lists them too.
+# docs/using/engines.md lists them too.
 # LMCache and SGLang bring new features with the third number, and vLLM only fixes.
 KNOWN_VERSIONS = {
     "lmcache": "==0.5.7.*",

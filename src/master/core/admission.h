@@ -1,4 +1,4 @@
-// What a master that is behind turns away. docs/internals/protocol.md has the rules.
+// What a master that is behind turns away. src/master/README.md has the rules.
 #pragma once
 
 #include <algorithm>

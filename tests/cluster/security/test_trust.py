@@ -83,7 +83,7 @@ def test_the_guide_gives_a_masters_key_to_a_user_that_no_owner_runs_as():
 
 
 def test_every_row_of_the_table_names_tests_that_exist():
-    section = (ROOT / "docs/operating/security.md").read_text().split("\n## ")[1]
+    section = (ROOT / "tests/cluster/security/README.md").read_text().split("\n## ")[1]
     rows = re.findall(r"^\| An? .*\| (.*) \|$", section, re.M)
     paths = [path for kind in ("test_*.py", "*_test.cc") for path in (ROOT / "tests").rglob(kind)]
     tests = "".join(path.read_text() for path in paths)

@@ -1,4 +1,4 @@
-"""A plugin, which SGLang runs in each rank's scheduler. See docs/using/weights.md.
+"""A plugin, which SGLang runs in each rank's scheduler. See integrations/README.md.
 
 SGLang tells a storage backend nothing of the weights, nor which of them computed a page. So the
 backend is in the pool only while all that SGLang has cached is from the weights that it has now.

@@ -19,8 +19,7 @@ struct View {
 };
 
 // Where one link thread and one shard's writer meet. Nobody else touches it, and the writer only in
-// passing, so its lock mostly stays in the link thread's cache. docs/internals/architecture.md has
-// the rules.
+// passing, so its lock mostly stays in the link thread's cache. src/master/README.md has the rules.
 struct alignas(64) Lane {
   SpinningMutex mutex;  // For all that follows.
   // Either side may have read its clock long before it got the lock. If it went by that, a lease

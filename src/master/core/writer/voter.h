@@ -6,7 +6,7 @@
 
 namespace poolkv::master {
 
-// One replica's part in quorum reads. docs/internals/protocol.md has the rules.
+// One replica's part in quorum reads. spec/reads.md has the rules.
 class Voter {
  public:
   explicit Voter(const ShardState& state) : state_(state) {}

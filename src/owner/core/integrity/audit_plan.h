@@ -10,7 +10,7 @@ namespace poolkv::owner {
 
 // What a shard said between two epochs is lost, and a new epoch has no grants. This decides which
 // copies get theirs back on the leader's sums, and when the others are looked up.
-// docs/internals/protocol.md has the rules.
+// README.md has the rules.
 class AuditPlan {
  public:
   enum class Kind : uint8_t { kSaved, kUndecided, kArriving, kCached };

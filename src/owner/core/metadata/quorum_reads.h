@@ -11,7 +11,7 @@
 namespace poolkv::owner {
 
 // Watches the keys that reads are waiting for. If a key's leader is late or unknown, it asks the
-// shard's other voters until a majority agrees. docs/internals/protocol.md has the rules.
+// shard's other voters until a majority agrees. spec/reads.md has the rules.
 class QuorumReads {
  public:
   // Ends the key's watch. The verdict is never Abstains. It was true at some moment after

@@ -1,4 +1,4 @@
-"""A plugin, which vLLM runs in each of its processes. See docs/using/weights.md.
+"""A plugin, which vLLM runs in each of its processes. See integrations/README.md.
 
 vLLM shows a connector or a tier neither the model nor the calls that can change it. This puts a
 `Watcher` beside each scheduler that uses poolkv, and changes nothing for any other server.
