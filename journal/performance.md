@@ -1,6 +1,6 @@
 # Performance
 
-[benchmark.md](../bench/README.md) says how poolkv is measured. Unless a section says otherwise, it ran over loopback on a virtual machine with 32 AMD EPYC cores.
+[The benchmark's page](../bench/README.md) says how poolkv is measured. Unless a section says otherwise, it ran over loopback on a virtual machine with 32 AMD EPYC cores.
 Such a machine's speed moves by 15% from one minute to the next, so compare only within a table.
 
 The first two sections are from 7286f35c, unless they say otherwise. **The others are from 3b8f549 or earlier**, before [many fixes](cost-of-fixes.md) and the present paths for restores and saves.
