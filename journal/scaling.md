@@ -22,6 +22,12 @@ Their time goes into packets, since each request asks nearly every master. These
 | A `match` of 16,000 keys takes 10 ms | [16 to 18 ms](chains.md) | **missed** |
 | On separate machines, for five minutes (b89b7ea9): nothing refused, no lease lost | 18% of saves refused, and leaders changed again and again, on hosts that took up to half of a master's cores | **missed** |
 
+## The basis of the advice on sizes
+
+[The manual](../docs/operating/sizing.md#how-many-masters) asks for 8 cores a master at 600 hosts. Each of five used 3.5, and its tunnelled network 1.7 more.
+With two masters down, or three in all, each leads two thirds more. Each took about 55,000 small packets a second from the owners.
+Its memory grew by up to 1 GB in five minutes, and had not stopped.
+
 ## The control plane
 
 `poolkv-bench control` drives real masters, with real logs and fsync, over TLS. Its synthetic owners use the real
