@@ -75,6 +75,7 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
         on_evicted(revoke.value, State::kAbsent);
         masters_.confirm_revocation(shard);
       },
+      [&](const protocol::Cleared&) { masters_.confirm_revocation(shard); },
       [&](const protocol::Hurry&) { masters_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
       [&](const protocol::Repair& repair) {

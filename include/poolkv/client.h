@@ -27,6 +27,9 @@ class Connection;
 class POOLKV_API Client {
  public:
   static Result<Client> connect(const std::string& socket_path, Timeout timeout = kDefaultTimeout);
+  static Result<Client> connect(const std::string& socket_path, const ConnectOptions& options,
+                                Timeout timeout = kDefaultTimeout);
+  const std::string& namespace_name() const;
 
   // Returns once the bytes are on R machines and their placement is committed.
   Result<> put(Key key, ByteSpan data, PutOptions options = {}, Timeout timeout = kDefaultTimeout);
@@ -38,6 +41,8 @@ class POOLKV_API Client {
   // A get that never waits. Empty unless it is a local hit, which says nothing about the key.
   std::optional<View> get_if_local(Key key);
   Result<> delete_(Key key, Timeout timeout = kDefaultTimeout);
+  // Deletes every value of this namespace, pinned ones too, each at some moment of the call.
+  Result<> clear(Timeout timeout = kDefaultTimeout);
 
   // The length of the longest saved prefix. Moves no bytes. Unless it is exact, it gives as much
   // as it has found in time.

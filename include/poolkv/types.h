@@ -27,6 +27,12 @@ using Scatter = std::vector<MutableByteSpan>;
 inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(5);
 
+struct ConnectOptions {
+  // Each namespace has keys of its own. The name is up to 255 printable ASCII characters, and the
+  // default one's is empty. The first client to name one makes it, and a fleet may have 1,024.
+  std::string namespace_name;
+};
+
 struct PutOptions {
   // Never evict the value; the gain in hits was not measured. Off, since pins take room from the
   // cache until they are deleted. Set it for a value that cannot be computed again. See

@@ -160,6 +160,14 @@ then have ended before it is committed or aborted.)");
             "A View of the key's value, or None if it has none.");
   calls.def("delete", &with_key<&Client::delete_>, "key"_a, timeout_argument(),
             "Returns once no get can find the key's value.");
+  calls.def(
+      "clear",
+      [](Calls& self, Seconds seconds) {
+        return self.call(to_timeout(seconds),
+                         [](Client& client, Timeout timeout) { return client.clear(timeout); });
+      },
+      timeout_argument(), "Deletes every value of this namespace, pinned ones too.");
+  calls.def_prop_ro("namespace", [](Calls& self) { return self.client().namespace_name(); });
   calls.def("where", &with_key<&Client::where>, "key"_a, timeout_argument(),
             "The Placement of the key's value, or None if it has none.");
   calls.def("digest", &with_key<&Client::digest>, "key"_a, timeout_argument(),

@@ -42,11 +42,13 @@ std::string socket_from_environment() {
   return path;
 }
 
-PyClient connect(const std::optional<std::filesystem::path>& socket_path, Seconds seconds) {
+PyClient connect(const std::optional<std::filesystem::path>& socket_path, Seconds seconds,
+                 const std::string& namespace_name) {
   const std::string path = socket_path ? socket_path->string() : socket_from_environment();
   const Timeout timeout = to_timeout(seconds);
   std::optional<Result<Client>> client;
-  wait_without_gil([&] { client = Client::connect(path, timeout); });
+  wait_without_gil(
+      [&] { client = Client::connect(path, ConnectOptions{namespace_name}, timeout); });
   return PyClient(value_or_raise(*std::move(client)));
 }
 
@@ -65,8 +67,11 @@ Release each view when you are done with it. The timeout is for the whole stream
           [](PyClient& self, size_t max_threads) { return open_queue(self.client(), max_threads); },
           "max_threads"_a = 64, "A Queue: the same operations, without blocking.");
 
-  module.def("connect", &connect, "socket_path"_a = nb::none(), timeout_argument(),
-             "Connects to the owner at `socket_path`, or else at $POOLKV_SOCKET.");
+  module.def("connect", &connect, "socket_path"_a = nb::none(), timeout_argument(), nb::kw_only(),
+             "namespace"_a = "",
+             R"(Connects to the owner at `socket_path`, or else at $POOLKV_SOCKET.
+
+Each namespace has keys of its own. Its name is up to 255 printable ASCII characters.)");
 
   module.attr("__version__") = POOLKV_VERSION;
 

@@ -103,6 +103,19 @@ enum class Safeguard {
   kOutlastOldIndex,      // The successor changes no room while the old index may give hits,
   kOutlastOldTransfers,  // while a receiver may believe what is sent from it,
   kKeepOldReservations,  // or while a former worker may write to it.
+  // Clears.
+  kFreshClear,              // A clear counts only one that the root has committed after it began,
+  kAwaitEveryShard,         // and is acknowledged only once it holds in every shard.
+  kAwaitClears,             // It holds once every owner has confirmed it, or has lost its lease.
+  kWithholdCleared,         // Until then no leader tells of the values that it has ended,
+  kLeaveClearedToWriter,    // nor does a link thread,
+  kAbstainInClears,         // nor a voter,
+  kSweepOnlySettled,        // and their records stay.
+  kAbstainBeforeClears,     // A voter abstains for a clear that it has yet to apply.
+  kTellClearsAgain,         // Every epoch begins with the current generations.
+  kVoidClearedGrants,       // Grants end with their generation,
+  kSuspendHits,             // and workers take no hits until those copies are unpublished.
+  kRefuseRemovedNamespace,  // No value is saved under an id that its namespace has lost.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

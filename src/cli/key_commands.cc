@@ -21,6 +21,7 @@ struct KeyCommand {
     flags.add("KEY", key, "1 to 1024 bytes").required();
     flags.add("--socket", socket_, "the socket of this host's owner").or_from("POOLKV_SOCKET");
     flags.add("--dir", dir_, "or else the folder of a cluster that `poolkv up` started");
+    flags.add("--namespace", options_.namespace_name, "the key's, if not the default one");
     flags.add("--timeout", timeout, "how long to wait");
   }
 
@@ -50,7 +51,7 @@ struct KeyCommand {
       return Error{ErrorCode::kInvalidArgument,
                    "say which owner, with --socket, $POOLKV_SOCKET or --dir"};
     }
-    return dir_.empty() ? Client::connect(socket_, timeout) : connect_in_dir();
+    return dir_.empty() ? Client::connect(socket_, options_, timeout) : connect_in_dir();
   }
 
   // Any owner that is up will do. A socket that names none of them is another cluster's, left in
@@ -61,11 +62,11 @@ struct KeyCommand {
       return cluster.error();
     }
     if (std::ranges::count(cluster->owners, socket_, &local::Node::socket) > 0) {
-      return Client::connect(socket_, timeout);
+      return Client::connect(socket_, options_, timeout);
     }
     Result<Client> client = Error{ErrorCode::kSystem, "the cluster in " + dir_ + " has no owners"};
     for (auto owner = cluster->owners.begin(); !client && owner != cluster->owners.end(); ++owner) {
-      client = Client::connect(owner->socket, timeout);
+      client = Client::connect(owner->socket, options_, timeout);
     }
     return client;
   }
@@ -73,6 +74,7 @@ struct KeyCommand {
   Flags& flags_;
   std::string socket_;
   std::string dir_;
+  ConnectOptions options_;
 };
 
 // Opening /dev/stdin would start a file again from its beginning.

@@ -53,11 +53,20 @@ Result<std::optional<Placement>> to_placement(protocol::Located located, const D
 Client::Client(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
 
 Result<Client> Client::connect(const std::string& socket_path, Timeout timeout) {
+  return connect(socket_path, ConnectOptions{}, timeout);
+}
+
+Result<Client> Client::connect(const std::string& socket_path, const ConnectOptions& options,
+                               Timeout timeout) {
+  if (std::string fault = protocol::fault_of_namespace_name(options.namespace_name);
+      !fault.empty()) {
+    return Error{ErrorCode::kInvalidArgument, std::move(fault)};
+  }
   if (socket_path.empty()) {
     return Error{ErrorCode::kInvalidArgument,
                  "the socket's path is empty; give the owner's --socket"};
   }
-  Result<std::shared_ptr<Connection>> connection = Connection::open(socket_path, timeout);
+  Result<std::shared_ptr<Connection>> connection = Connection::open(socket_path, options, timeout);
   if (!connection) {
     return connection.error();
   }
@@ -81,6 +90,34 @@ std::vector<Result<>> Client::delete_many(Keys keys, Timeout timeout) {
     erase(*connection_, keys, batch_at(std::span(valid), first), deadline, results);
   }
   return results;
+}
+
+Result<> Client::clear(Timeout timeout) {
+  Deadline deadline(timeout);
+  while (true) {
+    const Result<AttachmentGuard> guard = connection_->acquire(deadline);
+    if (!guard) {
+      return as_refusal(guard.error());
+    }
+    Channel& channel = (*guard)->channel();
+    if (channel.format() < protocol::Clear::kSince) {
+      return namespace_result(protocol::NamespaceOutcome::kNotUpgraded);
+    }
+    if (std::optional<Call> call = channel.start(protocol::Clear{}, deadline)) {
+      const auto done = call->wait<protocol::NamespaceDone>(deadline);
+      const Result<> result =
+          done ? namespace_result(done->outcome)
+               : no_answer_error(ErrorCode::kOutcomeUnknown, channel.is_closed());
+      return result ? result : as_refusal(result.error());
+    }
+    if (!channel.is_closed()) {
+      return no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false);
+    }
+  }
+}
+
+const std::string& Client::namespace_name() const {
+  return connection_->namespace_name();
 }
 
 Result<std::optional<Placement>> Client::where(Key key, Timeout timeout) {

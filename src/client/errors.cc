@@ -132,6 +132,27 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
                "the write timed out, and may yet take effect; repeat it, or read the key"};
 }
 
+Result<> namespace_result(protocol::NamespaceOutcome outcome) {
+  using enum protocol::NamespaceOutcome;
+  switch (outcome) {
+    case kDone:
+      return {};
+    case kUnknown:
+      break;
+    case kNoQuorum:
+      return Error{
+          ErrorCode::kRetry,
+          "no quorum: the masters did not answer for the namespace in time; try again, and "
+          "see `poolkv status`"};
+    case kTooMany:
+      return Error{ErrorCode::kInvalidArgument, protocol::too_many_namespaces()};
+    case kNotUpgraded:
+      return refused("namespaces and clears begin with `poolkv upgrade finish`");
+  }
+  return Error{ErrorCode::kOutcomeUnknown,
+               "the clear timed out, and may yet take effect; repeat it, and see `poolkv status`"};
+}
+
 Error no_answer_error(ErrorCode code, bool connection_lost) {
   const std::string what = connection_lost ? "the connection to the owner was lost"
                                            : "the owner did not answer within the timeout";

@@ -19,6 +19,7 @@ Result<> check_one_for_each_key(Keys keys, size_t count, const char* what);
 // For a status that means "retry".
 Error read_error(protocol::ReadStatus status, const Limits& limits);
 Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits);
+Result<> namespace_result(protocol::NamespaceOutcome outcome);
 
 // `code` says what a silent owner means for this call: retry, refused or unknown.
 Error no_answer_error(ErrorCode code, bool connection_lost);

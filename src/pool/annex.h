@@ -3,11 +3,13 @@
 // which only the owner can write.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/format.h"
+#include "protocol/namespaces.h"
 
 namespace poolkv::pool {
 
@@ -18,6 +20,8 @@ struct Annex {
   std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
   std::atomic<uint64_t> fences = 0;         // Of any owner, that this one has heard of.
   std::atomic<Duration> save_wait{};        // For which a save would stand in line now.
+  // By namespace: the index may still show values that a clear has ended, so ask the owner.
+  std::array<std::atomic<bool>, protocol::kMaxNamespaces> hits_suspended{};
 };
 
 inline constexpr uint64_t kAnnexBytes = 4 * kKiB;

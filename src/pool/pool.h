@@ -42,6 +42,9 @@ class Pool final : public SharedIndexWriter {
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override;
   void show_fences(uint64_t count) override { annex().fences = count; }
   void show_save_wait(Duration wait) override { annex().save_wait = wait; }
+  void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
+    annex().hits_suspended.at(raw(id)) = is_suspended;
+  }
   void lend(WorkerId worker, SlotId slot) override;
   bool is_leased(SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;

@@ -9,21 +9,25 @@
 
 namespace poolkv::pool {
 
-// The clock is read between the two looks, so the entry was published while the lease held.
-inline bool still_holds(const Index& index, const IndexRead& read, GroupId shard) {
+// The clock is read between the two looks, so the entry was published while the lease held. The
+// suspension is read after the lease, since a renewal may have come behind a clear.
+inline bool still_holds(const Index& index, const IndexRead& read, GroupId shard,
+                        const std::atomic<bool>& is_suspended) {
   const Epoch epoch = read.entry.epoch;
-  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && index.still_shows(read);
+  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && !is_suspended &&
+         index.still_shows(read);
 }
 
 // Gives the key's entry, with a claim on its slot.
 inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases,
-                                                 const Digest& key, GroupId shard) {
+                                                 const Digest& key, GroupId shard,
+                                                 const std::atomic<bool>& is_suspended) {
   const std::optional<IndexRead> read = index.find(key);
   if (!read) {
     return std::nullopt;
   }
   leases.claim(read->entry.slot);
-  if (!still_holds(index, *read, shard)) {
+  if (!still_holds(index, *read, shard, is_suspended)) {
     leases.drop_claim(read->entry.slot);
     return std::nullopt;
   }
@@ -31,9 +35,10 @@ inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable&
 }
 
 // For a worker that does not want the bytes.
-inline bool is_published(const Index& index, const Digest& key, GroupId shard) {
+inline bool is_published(const Index& index, const Digest& key, GroupId shard,
+                         const std::atomic<bool>& is_suspended) {
   const std::optional<IndexRead> read = index.find(key);
-  return read && still_holds(index, *read, shard);
+  return read && still_holds(index, *read, shard, is_suspended);
 }
 
 }  // namespace poolkv::pool

@@ -31,10 +31,14 @@ enum class Action : uint8_t {
   kRemoveMaster,   // Moves its shards away. It stays reachable meanwhile.
   kForgetMaster,   // Once it has no shards left, or is gone for good.
   kFinishUpgrade,  // Raises the fleet's format to the newest, if every node speaks that.
+  kClearNamespace,
+  kRemoveNamespace,  // Clears it, and frees its id.
 };
 
 constexpr auto later_values(Action /*any*/) {
-  return std::to_array<LaterValue<Action>>({{Action::kFinishUpgrade, Format::k11}});
+  return std::to_array<LaterValue<Action>>({{Action::kFinishUpgrade, Format::k11},
+                                            {Action::kClearNamespace, Format::k11},
+                                            {Action::kRemoveNamespace, Format::k11}});
 }
 
 // To the root's leader. Answered with an OrderResult once it is committed.
@@ -63,6 +67,7 @@ struct ShardStatus {
   LogIndex fences_hold_through{};
   HintSince<Format::k11, Format> format;  // The fleet's, as far as it has reached this shard's log.
   HintSince<Format::k11, uint64_t> in_one_zone;  // Values with several copies, all in one zone.
+  HintSince<Format::k11, LogIndex> clears_hold_through;  // See Renewed.
 };
 
 struct OwnerStatus {

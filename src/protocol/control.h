@@ -71,11 +71,11 @@ struct Leading {
   MembershipHistory membership_history;
 };
 
-using ToMaster =
-    std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order, Recover,
-                 Reset, CheckIn, QuorumLookup, AskRelayedRoster, SealedRelayedRoster, ProbeChain>;
-using FromMaster =
-    std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult,
-                 CheckInReply, QuorumAnswer, AskRelayedRoster, SealedRelayedRoster, ChainProbed>;
+using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
+                              Recover, Reset, CheckIn, QuorumLookup, AskRelayedRoster,
+                              SealedRelayedRoster, ProbeChain, NamespaceRequest>;
+using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
+                                OrderResult, CheckInReply, QuorumAnswer, AskRelayedRoster,
+                                SealedRelayedRoster, ChainProbed, NamespaceReply>;
 
 }  // namespace poolkv::protocol

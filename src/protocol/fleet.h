@@ -12,6 +12,7 @@
 #include "base/format.h"
 #include "base/ids.h"
 #include "consensus/recovery/commit_history.h"
+#include "protocol/namespaces.h"
 #include "protocol/reclaim.h"
 #include "protocol/reuse.h"
 
@@ -156,9 +157,10 @@ struct FleetUpdate {
   Settings settings;
   std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
-  Time stamp;                         // On the leader's clock; only echoed.
-  TermSpan term_span;                 // Only for a member.
-  Since<Format::k11, Format> format;  // The fleet's.
+  Time stamp;                                             // On the leader's clock; only echoed.
+  TermSpan term_span;                                     // Only for a member.
+  Since<Format::k11, Format> format;                      // The fleet's.
+  Since<Format::k11, std::vector<Namespace>> namespaces;  // Those that have changed, too.
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that

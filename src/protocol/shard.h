@@ -35,6 +35,8 @@ struct Put {
   bool pin = false;
   bool if_absent = false;
   uint64_t floor = 0;
+  Since<Format::k11, NamespaceId> space;
+  Since<Format::k11, uint32_t> removals;  // Of that id. It is refused if the shard knows otherwise.
 };
 
 struct Delete {
@@ -132,6 +134,8 @@ struct Renewed {
   bool is_whole = false;  // Every value of the shard has all its copies.
   TermSpan term_span;
   LogIndex roster{};  // The root's version, of the roster under which the lease is given.
+  // Nobody can still serve a value of this shard that the root had cleared by this version.
+  HintSince<Format::k11, LogIndex> clears_hold_through;
 };
 
 // The leader does not know this epoch, or counts it as over.
@@ -204,11 +208,20 @@ struct Holdings {
   std::vector<uint64_t> sums;  // An array would make every reply four times as large in memory.
 };
 
+// A revocation, of every value of these namespaces that is of another generation. An epoch begins
+// with one, once any namespace has been cleared.
+struct Cleared {
+  static constexpr Format kSince = Format::k11;
+
+  std::vector<NamespaceGeneration> begun;
+  std::vector<uint32_t> removals;  // By id, up to the last that has had any.
+};
+
 struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Spared, Unsettled, Holdings>
+               Repair, Touch, Spared, Unsettled, Holdings, Cleared>
       body;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "base/ids.h"
+#include "protocol/namespaces.h"
 #include "protocol/reuse.h"
 
 namespace poolkv::protocol {
@@ -44,8 +45,11 @@ struct Record {
   Value value;
   Holders holders{};
   bool pinned = false;
+  Since<Format::k11, NamespaceGeneration> generation;
   LastUse last_use{};  // Of the key's previous value, if that was evicted not long before.
 };
+
+static_assert(sizeof(Record) == 64, "it is one cache line, and most of a master's memory");
 
 // Two of a value's holders, for readers that take turns. A long restore draws on all the holders,
 // but blocks that were saved together share a link.

@@ -201,9 +201,37 @@ struct Cancel {
   std::vector<RequestId> requests;
 };
 
-using WorkerRequest =
-    std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged, Cancel, Return>;
-using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived>;
+// A worker's first request, unless it is of the default namespace. Its values are of this one.
+struct OpenNamespace {
+  static constexpr Format kSince = Format::k11;
+
+  RequestId id{};
+  Time deadline;
+  std::string name;
+};
+
+// Ends every value of the worker's namespace.
+struct Clear {
+  static constexpr Format kSince = Format::k11;
+
+  RequestId id{};
+  Time deadline;
+};
+
+enum class NamespaceOutcome : uint8_t { kDone, kUnknown, kNoQuorum, kTooMany, kNotUpgraded };
+
+// Answers either.
+struct NamespaceDone {
+  static constexpr Format kSince = Format::k11;
+
+  RequestId id{};
+  NamespaceOutcome outcome{};
+  NamespaceId space{};
+};
+
+using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged, Cancel,
+                                   Return, OpenNamespace, Clear>;
+using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived, NamespaceDone>;
 
 // No worker may hold more than this in reservations, nor more than this in read leases.
 constexpr uint64_t worker_budget(uint64_t pool_bytes) {

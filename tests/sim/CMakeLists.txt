@@ -3,7 +3,7 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim backups.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
+add_executable(poolkv-sim backups.cc clears.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
                           master_process.cc
                           nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
@@ -40,11 +40,19 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
+  foreach(safeguard fresh-clear await-every-shard await-clears withhold-cleared
+                    leave-cleared-to-writer abstain-in-clears sweep-only-settled
+                    abstain-before-clears tell-clears-again void-cleared-grants suspend-hits)
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --clears --seeds 5000)
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
   add_test(NAME sim_without_keep-observed-commits COMMAND poolkv-sim --kept-pools --backups --seeds 500)
   set_tests_properties(sim_without_keep-observed-commits PROPERTIES LABELS sabotage
                        ENVIRONMENT POOLKV_WITHOUT=keep-observed-commits)
 elseif(POOLKV_SANITIZE)
   add_test(NAME sim_kept_pools COMMAND poolkv-sim --kept-pools --seeds 30)
+  add_test(NAME sim_clears COMMAND poolkv-sim --clears --kept-pools --seeds 15)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)
 else()
   add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
@@ -56,4 +64,8 @@ else()
   add_test(NAME sim_kept_pools COMMAND poolkv-sim --kept-pools --seeds 400)
   add_test(NAME sim_kept_pools_upgrade COMMAND poolkv-sim --kept-pools --upgrade --seeds 50)
   add_test(NAME sim_kept_pools_backups COMMAND poolkv-sim --kept-pools --backups --seeds 50)
+  add_test(NAME sim_clears COMMAND poolkv-sim --clears --seeds 150)
+  add_test(NAME sim_clears_kept_pools COMMAND poolkv-sim --clears --kept-pools --seeds 100)
+  add_test(NAME sim_clears_upgrade COMMAND poolkv-sim --clears --upgrade --seeds 20)
+  add_test(NAME sim_clears_backups COMMAND poolkv-sim --clears --backups --seeds 20)
 endif()

@@ -23,7 +23,12 @@ struct Cluster {
   size_t spread_from = 0;
   size_t zones = 0;
   bool keeps_pools = false;  // Otherwise every run of an owner begins empty.
+  bool has_tenant = false;   // Then half of the keys are in a named namespace, and workers clear.
   uint64_t last_id = 0;      // Of links, workers and transfers.
+
+  protocol::NamespaceId namespace_of(const Digest& key) const {
+    return has_tenant ? Oracle::namespace_of(key) : protocol::kDefaultNamespace;
+  }
 
   std::vector<MasterProcess*> master_hosts() const {
     std::vector<MasterProcess*> hosts = masters;

@@ -39,6 +39,9 @@ struct Options {
   // Adds the loss of a zone to the usual run. Off, since its fleets are larger and slower to run.
   // Turn it on after a change to placement or repair. See journal/zones.md.
   bool zones = false;
+  // Puts half of the keys into a named namespace, and has workers clear both. Off, since pools are
+  // then seldom full. Turn it on after a change to grants or tombstones. See journal/namespaces.md.
+  bool clears = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;
 };
@@ -78,11 +81,13 @@ class Campaign {
     std::printf("%" PRIu64 " direct reads, %" PRIu64 " of them by a hint\n", total_.direct_reads,
                 total_.hinted_reads);
     std::printf("%" PRIu64 " copies were reclaimed\n", total_.reclaims);
+    std::printf("%" PRIu64 " clears were acknowledged\n", total_.clears);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         !options_.backups &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
          total_.streamed == 0 || (options_.kept_pools && total_.reclaims == 0) ||
-         total_.hinted_reads == 0 || total_.hinted_reads == total_.direct_reads)) {
+         (options_.clears && total_.clears == 0) || total_.hinted_reads == 0 ||
+         total_.hinted_reads == total_.direct_reads)) {
       std::printf("so many seeds should have had some of each\n");
       return false;
     }
@@ -99,6 +104,9 @@ class Campaign {
   }
 
   const World& play(Simulation& simulation) const try {
+    if (options_.clears) {
+      simulation.add_tenant();
+    }
     if (options_.upgrade) {
       return simulation.run_with_upgrade();
     }
@@ -155,6 +163,7 @@ int main(int argc, char** argv) {
                "Restore backups that can elect, in place of any fault");
   app.add_flag("--kept-pools", options.kept_pools, "Let the pools outlive their owners");
   app.add_flag("--zones", options.zones, "Put the owners in zones, and lose one");
+  app.add_flag("--clears", options.clears, "Use two namespaces, and clear them");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);

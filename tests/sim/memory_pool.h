@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory>
 #include <optional>
@@ -48,6 +49,7 @@ class MemoryPool : public pool::SharedIndexWriter {
     std::erase_if(kept_->leases, [&](const auto& lease) { return lease.second == worker; });
   }
   bool is_empty() const { return index_.empty(); }
+  bool suspends_hits(protocol::NamespaceId id) const { return suspended_[raw(id)]; }
   uint64_t fences() const { return fences_; }
 
   void publish(const pool::IndexEntry& entry) override { index_[entry.key] = entry; }
@@ -58,6 +60,9 @@ class MemoryPool : public pool::SharedIndexWriter {
   void show_fences(uint64_t count) override { fences_ = count; }
   void lend(WorkerId worker, SlotId slot) override { kept_->leases.emplace(slot, worker); }
   void show_save_wait(Duration /*wait*/) override {}
+  void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
+    suspended_[raw(id)] = is_suspended;
+  }
   bool is_leased(SlotId slot) const override {
     const auto lease = kept_->leases.lower_bound({slot, WorkerId{}});
     return lease != kept_->leases.end() && lease->first == slot;
@@ -82,6 +87,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   std::map<GroupId, std::pair<Epoch, Time>> serving_;
   std::vector<SlotId> hits_;
   uint64_t fences_ = 0;
+  std::bitset<protocol::kMaxNamespaces> suspended_;
 };
 
 }  // namespace poolkv::sim

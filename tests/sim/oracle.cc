@@ -88,13 +88,24 @@ void Oracle::for_each_record(const std::function<void(const protocol::Record&)>&
   for (const auto& [id, group] : groups_) {
     const master::RecordTable& records = group.state.records();
     for (size_t page = 0; page < records.page_count(); ++page) {
-      std::ranges::for_each(records.page(page), std::cref(visit));
+      for (const protocol::Record& record : records.page(page)) {
+        if (!records.is_cleared(record)) {
+          visit(record);
+        }
+      }
     }
   }
 }
 
 void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& command) {
-  const master::Effect effect = group.state.apply(index, command);
+  master::Effect effect = group.state.apply(index, command);
+  if (!effect.begun.empty()) {
+    on_cleared(group.state.records());
+  }
+  if (effect.ended && group.state.records().is_cleared(*effect.ended)) {
+    world_.require(!effect.event, "a value that was cleared had an event");
+    effect.ended.reset();
+  }
   if (const auto* disown = std::get_if<protocol::Disown>(&command); disown && effect.event) {
     on_disowned(*disown, effect.ended ? *effect.ended : *group.state.records().find(disown->key));
   }

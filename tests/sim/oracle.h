@@ -94,6 +94,14 @@ class Oracle {
   void saw_value_left(const Digest& key, Version floor, Duration began, bool pin);
   void saw_refusal(Tag tag);
 
+  // In a run with clears. There is one named namespace, so its id is the same in every fleet.
+  static protocol::NamespaceId namespace_of(const Digest& key) {
+    return static_cast<protocol::NamespaceId>(key.high % 2);
+  }
+  // A clear may take effect from its beginning until it has a definite answer.
+  void begin_clear(protocol::NamespaceId id) { ++open_clears_[id]; }
+  void end_clear(protocol::NamespaceId id) { --open_clears_[id]; }
+
  private:
   static constexpr Tag kAbsent = 0;
 
@@ -126,6 +134,7 @@ class Oracle {
   void on_displaced(const master::Effect& effect);
   void on_ended(const master::Effect& effect, Incarnation disowner);
   void on_disowned(const protocol::Disown& disown, const protocol::Record& record);
+  void on_cleared(const master::RecordTable& records);  // clears.cc
   // kept_pools.cc
   std::vector<Incarnation> runs_with_pool_of(Incarnation first) const;
   bool is_kept(Incarnation holder, const protocol::Value& value) const;
@@ -145,6 +154,7 @@ class Oracle {
   std::map<Digest, Key> keys_;
   std::vector<Put> puts_{Put{}};  // By tag.
   std::set<WriteId> deletes_;
+  std::map<protocol::NamespaceId, size_t> open_clears_;
   // That no Disown has answered yet. By checksum, since a put may go on under another id.
   std::multiset<std::pair<Member, uint32_t>> damages_;
   std::set<uint32_t> damaged_checksums_;

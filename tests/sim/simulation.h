@@ -11,6 +11,8 @@ class Simulation {
   Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in, bool keeps_pools,
              bool has_zones);
 
+  void add_tenant() { cluster_.has_tenant = true; }  // Before any of the runs.
+
   // The world then tells what happened.
   const World& run();
   // Instead of that: no faults, but messages that take time to serve, and too many of them.

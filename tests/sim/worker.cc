@@ -44,7 +44,7 @@ void Worker::take_turn() {
     } else if (world_.chance(0.002) && owner_.run() == owner_run_) {
       owner_.request(id_, protocol::Cancel{{protocol::RequestId{}}});  // It has no other id.
     } else if (const Digest& key = keys_.hot[world_.random.below(keys_.hot.size())];
-               const auto entry = pool_->hit(id_, key, owner_.clock())) {
+               const auto entry = hit(key)) {
       // Another thread of the same worker, which does not wait for the first.
       hold_view(key, cluster_.oracle.seen(key), entry->slot, entry->extent, entry->checksum);
     }
@@ -61,6 +61,9 @@ void Worker::make_random_call() {
   const double kind = only_reads_ ? 0.5 : world_.random.fraction();
   if (const Reading next = std::exchange(follow_up_, {}); !next.keys.empty()) {
     read(next.keys, static_cast<ReadMode>(world_.random.below(2)), timeout, next.direct);
+  } else if (cluster_.has_tenant && kind > 0.994) {
+    const protocol::NamespaceId id{world_.chance(0.8)};
+    in_namespace(id, timeout, [=, this] { clear(4 * timeout); });
   } else if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);
     const bool if_absent = world_.chance(0.3);
@@ -105,6 +108,7 @@ void Worker::look_after_owner() {
   }
   id_ = WorkerId{++cluster_.last_id};
   pool_ = owner_.pool();
+  namespace_ = protocol::kDefaultNamespace;
   owner_run_ = owner_.run();
   const auto on_reply = [this, id = id_](const WorkerReply& reply) {
     // It is stopped with room reserved, and fills that whatever has become of its owner by then.
@@ -143,10 +147,15 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
   }
 }
 
+std::optional<pool::IndexEntry> Worker::hit(const Digest& key) {
+  return pool_->suspends_hits(cluster_.namespace_of(key)) ? std::nullopt
+                                                          : pool_->hit(id_, key, owner_.clock());
+}
+
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Direct direct) {
   const std::vector<Oracle::Version> floors = floors_of(keys);
   if (keys.size() == 1 && !is_probe(mode) && world_.chance(0.8)) {
-    if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
+    if (const auto entry = hit(keys[0])) {
       ++world_.tally.operations;
       succeeded_ = true;
       world_.require(
@@ -219,7 +228,7 @@ void Worker::stream(std::vector<Digest> chain, Duration timeout) {
 // A stream's caller may be slow to come for the block, even until after the answer.
 void Worker::on_arrival(const Digest& key, Oracle::Version floor) {
   world_.after(world_.between(0us, world_.chance(0.1) ? 300ms : 100us), [=, this, id = id_] {
-    if (const auto entry = id == id_ ? pool_->hit(id_, key, owner_.clock()) : std::nullopt) {
+    if (const auto entry = id == id_ ? hit(key) : std::nullopt) {
       ++world_.tally.streamed;
       hold_view(key, floor, entry->slot, entry->extent, entry->checksum);
     }
@@ -300,7 +309,14 @@ void Worker::show_good_copies(const std::vector<Digest>& keys) {
   }
 }
 
-void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout) {
+void Worker::put(std::vector<Digest> keys, bool pin, bool if_absent, Duration timeout) {
+  const protocol::NamespaceId id = cluster_.namespace_of(keys.front());
+  std::erase_if(keys, [&](const Digest& key) { return cluster_.namespace_of(key) != id; });
+  in_namespace(id, timeout, [=, this] { reserve_and_fill(keys, pin, if_absent, timeout); });
+}
+
+void Worker::reserve_and_fill(const std::vector<Digest>& keys, bool pin, bool if_absent,
+                              Duration timeout) {
   if (if_absent) {
     show_good_copies(keys);
   }

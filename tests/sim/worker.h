@@ -35,7 +35,8 @@ class Worker {
             protocol::Direct direct = protocol::Direct::kNo);
   // In rounds, each of which begins where the last one ended. It succeeds only with every block.
   void stream(std::vector<Digest> chain, Duration timeout);
-  void put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout);
+  // Only the keys of the first one's namespace.
+  void put(std::vector<Digest> keys, bool pin, bool if_absent, Duration timeout);
   void erase(const std::vector<Digest>& keys, Duration timeout);
 
  private:
@@ -58,6 +59,7 @@ class Worker {
   void look_after_owner();
   void receive(WorkerId id, const protocol::WorkerReply& reply);
   void call(protocol::WorkerRequest request, OnReply on_reply);
+  std::optional<pool::IndexEntry> hit(const Digest& key);
   void on_arrival(const Digest& key, Oracle::Version floor);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
   void borrow(const protocol::Loan& loan, const protocol::LentLink& link,
@@ -67,10 +69,16 @@ class Worker {
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
                  uint32_t expected);
   void save_in_format_10(const std::vector<Digest>& keys, Duration timeout);
+  void reserve_and_fill(const std::vector<Digest>& keys, bool pin, bool if_absent,
+                        Duration timeout);
   void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts,
               Duration began);
   void show_good_copies(const std::vector<Digest>& keys);
   std::vector<Oracle::Version> floors_of(const std::vector<Digest>& keys);
+
+  // clears.cc
+  void in_namespace(protocol::NamespaceId id, Duration timeout, const Action& then);
+  void clear(Duration timeout);
 
   Cluster& cluster_;
   World& world_;
@@ -82,6 +90,7 @@ class Worker {
   Duration rush_ends_{};
 
   WorkerId id_{};
+  protocol::NamespaceId namespace_{};
   std::vector<WorkerId> former_ids_;  // With earlier runs of the owner.
   bool is_stopped_ = false;
   std::shared_ptr<MemoryPool> pool_;  // Null while it is not attached.

@@ -20,6 +20,7 @@ struct Tally {
   uint64_t repairs = 0;
   uint64_t disowns = 0;
   uint64_t reclaims = 0;
+  uint64_t clears = 0;
   uint64_t foundings = 0;
   uint64_t quorum_reads = 0;
   uint64_t quorum_reads_in_moves = 0;    // While a master was being replaced.
@@ -38,6 +39,7 @@ struct Tally {
     repairs += other.repairs;
     disowns += other.disowns;
     reclaims += other.reclaims;
+    clears += other.clears;
     foundings += other.foundings;
     quorum_reads += other.quorum_reads;
     quorum_reads_in_moves += other.quorum_reads_in_moves;

@@ -44,6 +44,20 @@ void Attachment::retire() {
   }
 }
 
+Result<> Attachment::open_namespace(const std::string& name, Deadline& deadline) {
+  if (channel_->format() < protocol::OpenNamespace::kSince) {
+    return namespace_result(protocol::NamespaceOutcome::kNotUpgraded);
+  }
+  const auto done =
+      channel_->ask<protocol::NamespaceDone>(protocol::OpenNamespace{.name = name}, deadline);
+  if (!done || raw(done->space) >= protocol::kMaxNamespaces) {
+    return no_answer_error(ErrorCode::kRetry, channel_->is_closed());
+  }
+  namespace_ = done->space;
+  settings_.secret = protocol::secret_of_namespace(name, settings_.secret);
+  return namespace_result(done->outcome);
+}
+
 void Attachment::dispose_of(Segment& segment) {
   segment.mapping = {};
   end_part();
@@ -73,7 +87,7 @@ uint64_t Attachment::budget_left(uint64_t overdraft) const {
 }
 
 bool Attachment::has_locally(const Digest& key) {
-  return pool::is_published(*index_, key, shard_of(key, settings_.shards));
+  return pool::is_published(*index_, key, shard_of(key, settings_.shards), hits_suspended());
 }
 
 bool Attachment::is_served(const Digest& key) const {

@@ -39,6 +39,8 @@ class alignas(64) Attachment {
     return AttachmentGuard(calls_.enter() ? this : nullptr);
   }
   void retire();
+  // Before any other call, unless it stays in the default namespace.
+  Result<> open_namespace(const std::string& name, Deadline& deadline);
 
   const Limits& limits() const { return limits_; }
   Digest digest(Key key) const { return digest_of(key, settings_.secret); }
@@ -117,6 +119,10 @@ class alignas(64) Attachment {
     return static_cast<int64_t>(pool::budget_charge(view.bytes_.size(), limits_.pool_bytes));
   }
 
+  const std::atomic<bool>& hits_suspended() const {
+    return annex_->hits_suspended[raw(namespace_)];
+  }
+
   void discard(const protocol::WorkerReply& late);
   // Any of these may be the end of this object.
   void leave_segment(size_t segment);
@@ -130,9 +136,10 @@ class alignas(64) Attachment {
   ClosableRefCount calls_;                 // Guards.
   std::atomic<int64_t> viewed_bytes_ = 0;  // Each slot counts once, however many views it has.
   const ForkGuard fork_guard_;
+  protocol::NamespaceId namespace_{};
   std::vector<Segment> segments_;
   const Limits limits_;
-  const protocol::Settings settings_;
+  protocol::Settings settings_;  // With the secret of its namespace.
   std::shared_ptr<const pool::Annex> annex_;
   std::optional<pool::Index> index_;
   std::optional<pool::LeaseTable> leases_;

@@ -15,10 +15,13 @@ constexpr Duration kForever = 24h;
 
 }  // namespace
 
-Connection::Connection(std::string socket_path, EventFd event)
-    : socket_path_(std::move(socket_path)), event_(std::make_shared<EventFd>(std::move(event))) {}
+Connection::Connection(std::string socket_path, std::string namespace_name, EventFd event)
+    : socket_path_(std::move(socket_path)),
+      namespace_name_(std::move(namespace_name)),
+      event_(std::make_shared<EventFd>(std::move(event))) {}
 
 Result<std::shared_ptr<Connection>> Connection::open(const std::string& socket_path,
+                                                     const ConnectOptions& options,
                                                      Timeout timeout) {
   Result<EventFd> event = EventFd::make();
   if (!event) {
@@ -27,8 +30,8 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& socket_p
   // The program may be in another folder by the time that the owner restarts.
   std::error_code ignored;
   const std::string path = std::filesystem::absolute(socket_path, ignored);
-  const std::shared_ptr<Connection> connection(new Connection(path, *std::move(event)),
-                                               UnlessInherited());
+  const std::shared_ptr<Connection> connection(
+      new Connection(path, options.namespace_name, *std::move(event)), UnlessInherited());
   Deadline deadline(timeout);
   if (Result<> attached = connection->attach(deadline); !attached) {
     return attached.error();
@@ -75,14 +78,30 @@ Result<AttachmentGuard> Connection::acquire(Deadline& deadline) {
   return Error{ErrorCode::kRetry, "the owner has gone, and is not back yet: " + why_detached_};
 }
 
-Result<> Connection::attach(Deadline& deadline) {
+Result<std::shared_ptr<Attachment>> Connection::new_attachment(Deadline& deadline) {
   Result<Handover> handover = shake_hands(socket_path_, deadline);
-  const std::lock_guard lock(mutex_);
   if (!handover) {
-    why_detached_ = handover.error().message;
     return handover.error();
   }
-  attachments_.push_back(Attachment::make(*std::move(handover), event_));
+  std::shared_ptr<Attachment> attachment = Attachment::make(*std::move(handover), event_);
+  if (namespace_name_.empty()) {
+    return attachment;
+  }
+  if (const Result<> opened = attachment->open_namespace(namespace_name_, deadline); !opened) {
+    attachment->retire();
+    return opened.error();
+  }
+  return attachment;
+}
+
+Result<> Connection::attach(Deadline& deadline) {
+  Result<std::shared_ptr<Attachment>> attachment = new_attachment(deadline);
+  const std::lock_guard lock(mutex_);
+  if (!attachment) {
+    why_detached_ = attachment.error().message;
+    return attachment.error();
+  }
+  attachments_.push_back(*std::move(attachment));
   current_ = attachments_.back().get();
   why_detached_ = "it is starting, or waiting for its masters";
   attached_.notify_all();

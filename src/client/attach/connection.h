@@ -22,7 +22,8 @@ class Tended {
 // again when the owner restarts, and cleans up after calls that gave up.
 class Connection {
  public:
-  static Result<std::shared_ptr<Connection>> open(const std::string& socket_path, Timeout timeout);
+  static Result<std::shared_ptr<Connection>> open(const std::string& socket_path,
+                                                  const ConnectOptions& options, Timeout timeout);
 
   ~Connection();
 
@@ -36,13 +37,15 @@ class Connection {
   void start_tending(Tended& call);
   void stop_tending(Tended& call);  // Once this returns, the thread has left it.
 
+  const std::string& namespace_name() const { return namespace_name_; }
   CopyThreads& copy_threads() { return copy_threads_; }
   SharedChecksums& checksums() { return checksums_; }
 
  private:
-  Connection(std::string socket_path, EventFd event);
+  Connection(std::string socket_path, std::string namespace_name, EventFd event);
 
   AttachmentGuard acquire_if_connected();
+  Result<std::shared_ptr<Attachment>> new_attachment(Deadline& deadline);
   Result<> attach(Deadline& deadline);
   void keep_attached();
   bool tend_calls();
@@ -51,6 +54,7 @@ class Connection {
   const ForkGuard fork_guard_;
   std::atomic<Attachment*> current_ = nullptr;
   const std::string socket_path_;
+  const std::string namespace_name_;
   const std::shared_ptr<const EventFd> event_;
   std::atomic<bool> closing_ = false;
 

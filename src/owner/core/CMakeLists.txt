@@ -1,6 +1,7 @@
 add_library(poolkv_owner_core STATIC
   alarms.cc
   copies/allocation_queue.cc
+  copies/cleared_copies.cc
   copies/copies.cc
   copies/copy_table.cc
   copies/evictor.cc
@@ -39,6 +40,7 @@ add_library(poolkv_owner_core STATIC
   repair/repairs.cc
   write/deletes.cc
   write/existing_values.cc
+  write/namespace_requests.cc
   write/puts.cc
   write/replicas.cc
   write/reservations.cc

@@ -4,6 +4,7 @@
 #include "owner/core/alarms.h"
 #include "owner/core/environment.h"
 #include "owner/core/local_state.h"
+#include "owner/core/namespace_table.h"
 #include "owner/core/read/direct_counts.h"
 
 namespace poolkv::owner {
@@ -14,6 +15,7 @@ struct Context : LocalState, Environment {
   Alarms alarms;
   protocol::OwnerReport counters;
   DirectCounts direct_counts;
+  NamespaceTable namespaces;
 };
 
 }  // namespace poolkv::owner

@@ -11,6 +11,7 @@
 #include "owner/core/repair/graceful_stop.h"
 #include "owner/core/repair/repairs.h"
 #include "owner/core/write/deletes.h"
+#include "owner/core/write/namespace_requests.h"
 #include "owner/core/write/puts.h"
 #include "protocol/timing.h"
 
@@ -120,12 +121,14 @@ class Owner {
   Puts puts_{context_,      fleet_,  placer_, copies_,     existing_,
              reservations_, credit_, writes_, revalidator_};
   Deletes deletes_{context_, writes_};
+  NamespaceRequests namespace_requests_{context_, links_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_,           links_,   fleet_,    copies_,
                    fetcher_,           writes_,  replicas_, revalidator_,
                    lost_copy_reports_, scrubber_};
 
   Ticker periodic_tasks_{25ms};
+  Ticker clearing_{1ms};
   Ticker renewals_{protocol::kRenewalInterval};
 };
 

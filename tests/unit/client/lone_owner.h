@@ -58,7 +58,9 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId worker, const protocol::Abandon& abandon);
   void handle(WorkerId worker, const protocol::Erase& erase);
   void handle(WorkerId worker, const protocol::Locate& locate);
-  void handle(WorkerId /*worker*/, const protocol::Return& /*links*/) {}  // It lends none.
+  void handle(WorkerId /*worker*/, const protocol::Return& /*links*/) {}        // It lends none.
+  void handle(WorkerId /*worker*/, const protocol::OpenNamespace& /*open*/) {}  // It has no root.
+  void handle(WorkerId /*worker*/, const protocol::Clear& /*clear*/) {}
   void handle(WorkerId /*worker*/, const protocol::Damaged& /*damaged*/) {}
   void handle(WorkerId /*worker*/, const protocol::Cancel& /*cancel*/) {}  // It answers at once.
 

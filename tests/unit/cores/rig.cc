@@ -113,6 +113,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void show_fences(uint64_t count) override { fences = count; }
   void show_save_wait(Duration wait) override { save_wait = wait; }
+  void suspend_hits(protocol::NamespaceId /*id*/, bool /*is_suspended*/) override {}
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);

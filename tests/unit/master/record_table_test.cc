@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/random.h"
+#include "newest_format.h"
 
 namespace poolkv::master {
 namespace {

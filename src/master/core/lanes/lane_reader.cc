@@ -250,7 +250,9 @@ std::optional<LaneReader::Answer> LaneReader::look_up(const Visit& visit, Incarn
   }
   const protocol::Record* record = state.records().find(lookup.key);
   if (record == nullptr) {
-    return protocol::Missing{lookup.key};
+    const bool is_unsettled =
+        state.unsettled_clear(lookup.key) != nullptr && enforced(Safeguard::kLeaveClearedToWriter);
+    return is_unsettled ? std::nullopt : std::optional<Answer>(protocol::Missing{lookup.key});
   }
   const Outlook& outlook = *lane.view.outlook;
   if (outlook.is_lost(*record)) {

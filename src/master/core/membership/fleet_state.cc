@@ -35,6 +35,12 @@ Roster roster_of(const auto& root) {
   }
   std::ranges::sort(roster.entries, {}, &Roster::Entry::incarnation);
   std::ranges::sort(*roster.awaited, {}, &Roster::Awaited::incarnation);
+  for (const protocol::Namespace& space : *root.namespaces) {
+    if (space.cleared_at != LogIndex{}) {
+      roster.namespaces->resize(raw(space.id));
+      roster.namespaces->push_back({space.cleared_at, space.removals});
+    }
+  }
   return roster;
 }
 
@@ -90,6 +96,20 @@ bool FleetState::may_admit_newcomers(GroupId shard, const std::vector<MasterId>&
 const Member* FleetState::find(Incarnation owner) const {
   const auto found = positions_.find(owner);
   return found != positions_.end() ? &facts_.members[found->second] : nullptr;
+}
+
+const protocol::Namespace* FleetState::find_namespace(const std::string& name) const {
+  const auto found = std::ranges::find(*facts_.namespaces, name, &protocol::Namespace::name);
+  return found != facts_.namespaces->end() ? &*found : nullptr;
+}
+
+bool FleetState::would_change(const protocol::NamespaceRequest& request) const {
+  const protocol::Namespace* space = find_namespace(request.name);
+  if (space == nullptr) {
+    return facts_.namespaces->size() < protocol::kMaxNamespaces ||
+           std::ranges::any_of(*facts_.namespaces, &protocol::Namespace::is_free);
+  }
+  return request.cleared_after != LogIndex{} && space->cleared_at <= request.cleared_after;
 }
 
 std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
@@ -185,14 +205,18 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
     effect.result = *earlier;
     return;
   }
-  const bool about_owner =
-      order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner;
-  effect.result = {order.nonce, about_owner ? change_owner(order, effect) : change_masters(order)};
+  if (order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner) {
+    effect.result = {order.nonce, change_owner(order, effect)};
+  } else if (order.action >= Action::kClearNamespace) {
+    effect.result = {order.nonce, change_namespace(order)};
+  } else {
+    effect.result = {order.nonce, change_masters(order)};
+    effect.masters_changed = effect.result->error.empty();
+  }
   if (latest.size() == kRememberedOrders) {
     latest.erase(latest.begin());
   }
   latest.push_back(*effect.result);
-  effect.masters_changed = !about_owner && effect.result->error.empty();
   if (effect.masters_changed) {
     facts_.map_is_due = facts_.version;
   }
@@ -218,6 +242,13 @@ void FleetState::carry_out(const SucceedMaster& succession, RootEffect& effect) 
     facts_.map_is_due = facts_.version;
   }
   effect.masters_changed = true;
+}
+
+void FleetState::carry_out(const protocol::NamespaceRequest& request, RootEffect& /*effect*/) {
+  if (protocol::Namespace* space = open_namespace(request.name);
+      space != nullptr && would_change(request)) {
+    space->cleared_at = space->changed_at = facts_.version;
+  }
 }
 
 std::string FleetState::change_owner(const protocol::Order& order, RootEffect& effect) {
@@ -274,6 +305,41 @@ std::string FleetState::change_masters(const protocol::Order& order) {
     master->leaving = true;
   }
   return "";
+}
+
+std::string FleetState::change_namespace(const protocol::Order& order) {
+  if (!order.name.empty() && find_namespace(order.name) == nullptr) {
+    return "there is no namespace named '" + order.name + "'; `poolkv namespace list` lists them";
+  }
+  protocol::Namespace* space = open_namespace(order.name);
+  if (order.action == Action::kRemoveNamespace) {
+    if (space->id == protocol::kDefaultNamespace) {
+      return "the default namespace can be cleared, but not removed";
+    }
+    *space = {.id = space->id, .removals = space->removals + 1};
+  }
+  space->cleared_at = space->changed_at = facts_.version;
+  return "";
+}
+
+protocol::Namespace* FleetState::open_namespace(const std::string& name) {
+  std::vector<protocol::Namespace>& all = *facts_.namespaces;
+  if (all.empty()) {
+    all.push_back({.changed_at = facts_.version});
+  }
+  if (const protocol::Namespace* known = find_namespace(name)) {
+    return &all[raw(known->id)];
+  }
+  const size_t id = std::ranges::find_if(all, &protocol::Namespace::is_free) - all.begin();
+  if (id == protocol::kMaxNamespaces) {
+    return nullptr;
+  }
+  if (id == all.size()) {
+    all.push_back({.id = static_cast<protocol::NamespaceId>(id)});
+  }
+  all[id].name = name;
+  all[id].changed_at = facts_.version;
+  return &all[id];
 }
 
 void FleetState::remember_address(const MasterInfo& master) {

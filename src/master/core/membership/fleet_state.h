@@ -61,8 +61,9 @@ struct SetPool {
 };
 
 // A log entry is a batch of these.
-using RootCommand = std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth,
-                                 protocol::Order, SucceedMaster, Seal, SetPool>;
+using RootCommand =
+    std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth, protocol::Order,
+                 SucceedMaster, Seal, SetPool, protocol::NamespaceRequest>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -92,6 +93,8 @@ class FleetState {
     // Where disks were, or were looked for, before their names got other addresses. Oldest first.
     std::vector<protocol::MasterInfo> former_addresses;
     Since<Format::k11, Format> format;  // The fleet's: the newest of any entry in the root's log.
+    // By id. It is empty until one is needed, and then begins with the default one.
+    Since<Format::k11, std::vector<protocol::Namespace>> namespaces;
   };
 
   void raise_format(Format of_entry);  // Before that entry's commands are applied.
@@ -103,6 +106,8 @@ class FleetState {
   bool has_secret() const { return facts_.settings.secret != DigestSecret{}; }
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
+  const protocol::Namespace* find_namespace(const std::string& name) const;
+  bool would_change(const protocol::NamespaceRequest& request) const;
 
   // It is no part of the replicated state, and stands beside the facts until they have caught up.
   void take(RelayedRoster relayed_roster);
@@ -131,12 +136,15 @@ class FleetState {
   void carry_out(const SetPool& set, RootEffect& effect);
   void carry_out(const protocol::Order& order, RootEffect& effect);
   void carry_out(const SucceedMaster& succession, RootEffect& effect);
+  void carry_out(const protocol::NamespaceRequest& request, RootEffect& effect);
   void carry_out(const Seal& /*seal*/, RootEffect& /*effect*/) {}
 
   // These return what is wrong with the order, if anything.
   std::string change_owner(const protocol::Order& order, RootEffect& effect);
   std::string change_masters(const protocol::Order& order);
+  std::string change_namespace(const protocol::Order& order);
 
+  protocol::Namespace* open_namespace(const std::string& name);  // Null if there are too many.
   void remember_address(const protocol::MasterInfo& master);
   protocol::Member* member_named(const std::string& name);
   void set_health(protocol::Member& member, bool silent, bool leaving) const;

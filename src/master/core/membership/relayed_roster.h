@@ -19,6 +19,7 @@ struct RelayedRoster {
   std::vector<protocol::Member> members;
   ShardMap shard_map;
   Since<Format::k11, Format> format;
+  Since<Format::k11, std::vector<protocol::Namespace>> namespaces;
 };
 
 // Only the masters of one fleet know `key`, so the owner can neither forge nor change it.

@@ -110,9 +110,9 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       facts.version, facts.settings, {},          leader_->retention.plan(now),
       stamp,         term_span,      facts.format};
   if (heartbeat.known_version < facts.version) {
-    std::ranges::copy_if(
-        facts.members, std::back_inserter(update.changed),
-        [&](const auto& member) { return member.changed_at > heartbeat.known_version; });
+    const auto is_news = [&](const auto& one) { return one.changed_at > heartbeat.known_version; };
+    std::ranges::copy_if(facts.members, std::back_inserter(update.changed), is_news);
+    std::ranges::copy_if(*facts.namespaces, std::back_inserter(*update.namespaces), is_news);
   }
   context_.outbox.send(link, update);
 }
@@ -120,6 +120,27 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
 void Root::on_register(const protocol::Register& request) {
   if (leader_) {
     leader_->proposals.add(request);
+  }
+}
+
+// One that needs a change is answered when it comes again.
+void Root::on_namespace_request(LinkId link, const protocol::NamespaceRequest& request, Time now) {
+  const FleetState& fleet = context_.fleet;
+  if (!leader_ || *fleet.facts().format < protocol::NamespaceRequest::kSince ||
+      fleet.find(request.owner) == nullptr ||
+      !protocol::fault_of_namespace_name(request.name).empty()) {
+    return;
+  }
+  if (fleet.would_change(request)) {
+    if (leader_->changing_namespaces.insert(request.name).second) {
+      leader_->proposals.add(request);
+    }
+  } else if (context_.groups.is_sure_leader(kRootGroup, now)) {
+    const protocol::Namespace* space = fleet.find_namespace(request.name);
+    context_.outbox.send(link,
+                         protocol::NamespaceReply{request.id, space != nullptr,
+                                                  space != nullptr ? *space : protocol::Namespace{},
+                                                  fleet.facts().version});
   }
 }
 
@@ -133,7 +154,8 @@ void Root::on_relayed_roster_request(LinkId link, const protocol::AskRelayedRost
         .newest = facts.newest,
         .members = facts.members,
         .shard_map = facts.shard_map,
-        .format = facts.format};
+        .format = facts.format,
+        .namespaces = facts.namespaces};
     context_.outbox.send(link, seal(relayed_roster, facts.relayed_roster_key, request.asker));
   }
 }
@@ -158,6 +180,10 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
   std::string fault = fault_of(order);
   if (fault.empty() && finishes_upgrade && leader_ && leader_->proposals.format() < kNewestFormat) {
     fault = obstacles_to(kNewestFormat, context_.format_status());
+  }
+  if (order.action > protocol::Action::kFinishUpgrade && leader_ &&
+      leader_->proposals.format() < Format::k11) {
+    fault = "namespaces begin with `poolkv upgrade finish`";
   }
   if (!fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
@@ -304,6 +330,9 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
     if (context_.fleet.facts().newest != newest) {
       leader_->watches[context_.fleet.facts().newest].last_heard = now;
       leader_->proposals.add(Seal{});
+    }
+    if (const auto* request = std::get_if<protocol::NamespaceRequest>(&command)) {
+      leader_->changing_namespaces.erase(request->name);
     }
     if (effect.result) {
       context_.outbox.send(leader_->orders[effect.result->nonce], *effect.result);

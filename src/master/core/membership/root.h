@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/ticker.h"
 #include "master/core/context.h"
@@ -24,6 +25,7 @@ class Root : public consensus::StateMachine {
 
   void on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now);
   void on_register(const protocol::Register& request);
+  void on_namespace_request(LinkId link, const protocol::NamespaceRequest& request, Time now);
   void on_relayed_roster_request(LinkId link, const protocol::AskRelayedRoster& request);
   void on_relayed_roster(const protocol::SealedRelayedRoster& sealed);
   void on_order(LinkId link, const protocol::Order& order);
@@ -57,9 +59,10 @@ class Root : public consensus::StateMachine {
     Time listening_since;  // An outage of the masters is not the owners' silence.
     RetentionPlanner retention{listening_since};
     absl::btree_map<Incarnation, Watch> watches;
-    absl::btree_map<uint64_t, LinkId> orders;  // By nonce.
-    LogIndex mapped{};                         // The change of masters that it has answered.
-    LogIndex sized{};                          // The version at which it last counted the owners.
+    absl::btree_map<uint64_t, LinkId> orders;          // By nonce.
+    absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.
+    LogIndex mapped{};  // The change of masters that it has answered.
+    LogIndex sized{};   // The version at which it last counted the owners.
     Ticker reviews{50ms};
     TermSpan term_span;
   };

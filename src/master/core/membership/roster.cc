@@ -14,6 +14,23 @@ void Roster::leave_out_after(Incarnation last) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.incarnation > last; });
 }
 
+Roster::Namespace Roster::namespace_with(protocol::NamespaceId id) const {
+  return raw(id) < namespaces->size() ? (*namespaces)[raw(id)] : Namespace{};
+}
+
+std::vector<uint32_t> Roster::removals() const {
+  std::vector<uint32_t> removals;
+  std::ranges::transform(*namespaces, std::back_inserter(removals), &Namespace::removals);
+  while (!removals.empty() && removals.back() == 0) {
+    removals.pop_back();
+  }
+  return removals;
+}
+
+bool Roster::clears_since(const Roster& earlier, protocol::NamespaceId id) const {
+  return namespace_with(id).cleared_at > earlier.namespace_with(id).cleared_at;
+}
+
 const Roster::Entry* Roster::find(Incarnation owner) const {
   if (entries.empty() || owner < entries.front().incarnation ||
       owner > entries.back().incarnation) {

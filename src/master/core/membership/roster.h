@@ -31,18 +31,29 @@ struct Roster {
     friend bool operator==(const Awaited&, const Awaited&) = default;
   };
 
+  struct Namespace {
+    LogIndex cleared_at{};  // When this rises, the shard clears it.
+    uint32_t removals = 0;
+
+    friend bool operator==(const Namespace&, const Namespace&) = default;
+  };
+
   LogIndex version{};          // In the root's log.
   Incarnation newest{};        // Later ones are not known here yet, and so are not fenced.
   std::vector<Entry> entries;  // Those that are not fenced, in order.
   // The fleet's. The entry that brings a later one is the shard's first in that format.
   Since<Format::k11, Format> format;
   Since<Format::k11, protocol::ZoneId> oversized_zone;
-  Since<Format::k11, std::vector<Awaited>> awaited;  // In order.
+  Since<Format::k11, std::vector<Awaited>> awaited;       // In order.
+  Since<Format::k11, std::vector<Namespace>> namespaces;  // By id, up to the last that was cleared.
 
   // Of two rosters of one version, the one that leaves out fewer newcomers is the later.
   using Rank = std::pair<LogIndex, Incarnation>;
   Rank rank() const { return {version, newest}; }
   void leave_out_after(Incarnation last);
+  Namespace namespace_with(protocol::NamespaceId id) const;
+  std::vector<uint32_t> removals() const;  // See protocol::Cleared.
+  bool clears_since(const Roster& earlier, protocol::NamespaceId id) const;
 
   const Entry* find(Incarnation owner) const;
   void prefetch(Incarnation owner) const;

@@ -51,8 +51,9 @@ void RevocationTracker::clear(const Digest& key, std::vector<Question>& freed) {
   }
 }
 
-std::optional<Grants::Owners> RevocationTracker::withhold(const Question& question) {
-  const auto found = unsettled_.find(question.key);
+std::optional<Grants::Owners> RevocationTracker::withhold(const Digest& key,
+                                                          const Question& question) {
+  const auto found = unsettled_.find(key);
   if (found == unsettled_.end()) {
     return std::nullopt;
   }

@@ -14,7 +14,8 @@ struct Question {
   Incarnation asker{};
   Epoch epoch{};  // Of a lookup. A decision is a fact, and goes out in whichever epoch is open.
   bool tell_holders = false;
-  std::variant<protocol::Lookup, protocol::Decided> about;
+  // A WriteId asks whether the owner is a holder of that value.
+  std::variant<protocol::Lookup, protocol::Decided, WriteId> about;
 };
 
 // The keys whose old value may still be served somewhere, and the questions that wait on them.
@@ -31,8 +32,8 @@ class RevocationTracker {
   void await(const Digest& key, Incarnation debtor);
   void clear(const Digest& key, std::vector<Question>& freed);
 
-  // Keeps the question if its key is unsettled, and then returns the debtors to hurry.
-  [[nodiscard]] std::optional<Grants::Owners> withhold(const Question& question);
+  // Keeps the question if that key is unsettled, and then returns the debtors to hurry.
+  [[nodiscard]] std::optional<Grants::Owners> withhold(const Digest& key, const Question& question);
 
   void prefetch(const Digest& key) const { unsettled_.prefetch(key); }
   void on_renewed(Incarnation owner) { unheard_.erase(owner); }

@@ -10,13 +10,15 @@ namespace poolkv::master {
 using protocol::kServingLease;
 using protocol::ShardReply;
 
-void ServingLeases::open(Incarnation owner, Epoch epoch, const Route& route, Time now,
+bool ServingLeases::open(Incarnation owner, Epoch epoch, const Route& route, Time now,
                          std::vector<Digest>& cleared) {
   Lease& lease = leases_[owner];
-  if (epoch > lease.epoch) {
-    clear(lease, lease.owed.size(), cleared);
-    lease = {epoch, route, now + with_drift(kServingLease), true};
+  if (epoch <= lease.epoch) {
+    return false;
   }
+  clear(lease, lease.owed.size(), cleared);
+  lease = {epoch, route, now + with_drift(kServingLease), true};
+  return true;
 }
 
 void ServingLeases::extend(Incarnation owner, Time now) {
@@ -85,6 +87,11 @@ bool ServingLeases::is_open(Incarnation owner, Epoch epoch) const {
   return found != leases_.end() && found->second.open && found->second.epoch == epoch;
 }
 
+std::vector<Incarnation> ServingLeases::owners() const {
+  return owners_in_order(leases_,
+                         [](Incarnation /*owner*/, const Lease& lease) { return lease.open; });
+}
+
 std::vector<Incarnation> ServingLeases::overdue(Time now) const {
   return owners_in_order(leases_, [&](Incarnation /*owner*/, const Lease& lease) {
     return now > lease.expires - with_drift(kServingLease) + protocol::kRenewalOverdue;
@@ -102,16 +109,14 @@ void ServingLeases::send(Incarnation owner, const Body& body, Urgency urgency) {
   }
 }
 
-bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool awaited,
-                           bool urgent) {
+bool ServingLeases::revoke(Incarnation owner, const Body& revocation,
+                           const std::optional<Digest>& awaited_by, Urgency urgency) {
   Lease* lease = find_open(owner);
   if (lease == nullptr) {
     return false;
   }
-  lease->route.send(ShardReply{shard_, lease->epoch, protocol::Revoke{value.id}},
-                    urgent ? Urgency::kSoon : Urgency::kLazy);
-  lease->owed.push_back(
-      {awaited ? std::optional(value.key) : std::nullopt, lease->expires, passes_ + 1});
+  lease->route.send(ShardReply{shard_, lease->epoch, revocation}, urgency);
+  lease->owed.push_back({awaited_by, lease->expires, passes_ + 1});
   return true;
 }
 

@@ -16,8 +16,8 @@ class ServingLeases {
 
   explicit ServingLeases(GroupId shard) : shard_(shard) {}
 
-  // A later epoch proves that the owner has voided all its earlier grants.
-  void open(Incarnation owner, Epoch epoch, const Route& route, Time now,
+  // A later epoch proves that the owner has voided all its earlier grants. True if it is one.
+  bool open(Incarnation owner, Epoch epoch, const Route& route, Time now,
             std::vector<Digest>& cleared);
   void extend(Incarnation owner, Time now);
   // From now on its link's thread may answer the owner, and extend the lease.
@@ -33,6 +33,7 @@ class ServingLeases {
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
   bool is_open(Incarnation owner) const;
   bool is_open(Incarnation owner, Epoch epoch) const;
+  std::vector<Incarnation> owners() const;           // Of the open ones. Sorted.
   std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.
 
@@ -40,8 +41,9 @@ class ServingLeases {
   void send(Incarnation owner, const Body& body) { send(owner, body, Urgency::kNow); }
   void send_soon(Incarnation owner, const Body& body) { send(owner, body, Urgency::kSoon); }
   void send_lazily(Incarnation owner, const Body& body) { send(owner, body, Urgency::kLazy); }
-  // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
-  bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent);
+  // True if the owner now owes a confirmation. That will clear the key that awaits it, if any.
+  bool revoke(Incarnation owner, const Body& revocation, const std::optional<Digest>& awaited_by,
+              Urgency urgency);
   void confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared);
 
  private:

@@ -35,7 +35,8 @@ protocol::Renewed ShardLeader::renewal() const {
   return {.admitted_saves = proposals_.is_overloaded() ? Percent{0} : admitted_behind(lag_),
           .is_whole = shortfall_.is_none(),
           .term_span = term_span_,
-          .roster = state_.roster().version};
+          .roster = state_.roster().version,
+          .clears_hold_through = state_.clears_hold_through()};
 }
 
 void ShardLeader::prefetch(const Errand& errand, int step) {
@@ -134,7 +135,14 @@ void ShardLeader::renew(const Route& route, const ShardRequest& request,
   if (renew.term != term_ || state_.roster().find(owner) == nullptr) {
     return;
   }
-  leases_.open(owner, request.epoch, route, now, cleared_);
+  if (leases_.open(owner, request.epoch, route, now, cleared_)) {
+    // It may have missed a clear, whose records are in its sums until they are swept.
+    if (const protocol::Cleared all{state_.records().generations().begun(),
+                                    state_.roster().removals()};
+        !all.begun.empty() && enforced(Safeguard::kTellClearsAgain)) {
+      leases_.revoke(owner, all, std::nullopt, Urgency::kLazy);
+    }
+  }
   leases_.note_fill(owner, renew.fill);
   revocations_.on_renewed(owner);
   clear_debts(now);
@@ -172,8 +180,7 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
   if (record == nullptr || record->value.id != evict.value || !names(record->holders, owner)) {
     leases_.send(owner, protocol::Released{evict.key, evict.value});
   } else if (record->pinned) {
-    // The owner missed the pin. A decision about no write brings it the record.
-    ask({.key = evict.key, .asker = owner, .about = protocol::Decided{}}, now);
+    ask({.key = evict.key, .asker = owner, .about = evict.value}, now);  // It has missed the pin.
   } else if (evict.is_cold && touches_.is_under_way(evict.key, now)) {
     // No mere chance: to save a broken chain again takes room, and the rest of it is the oldest.
     leases_.send(owner, protocol::Spared{evict.value});
@@ -215,6 +222,12 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.fenced) {
     revocations_.on_fence(now);
   }
+  if (!effect.begun.empty()) {
+    revoke_generations(effect.begun, index, now);
+  }
+  for (const Digest& key : effect.swept) {
+    grants_.take(key);
+  }
   if (!effect.key) {
     if (state_.roster().rank() != outlook_->roster().rank()) {
       show(outlook_->overdue());
@@ -238,7 +251,10 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.refused) {
     leases_.send_soon(effect.refused->heir, protocol::Released{key, effect.refused->value});
   }
-  if (effect.asker != Incarnation{}) {
+  if (effect.is_claimed) {
+    const WriteId value = state_.records().find(key)->value.id;
+    ask({key, effect.asker, Epoch{}, effect.record_changed, value}, now);
+  } else if (effect.asker != Incarnation{}) {
     ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
   }
   repairer_.on_applied(key, effect, now);
@@ -263,7 +279,28 @@ void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarn
     owners.push_back(holder);
   }
   for (const Incarnation owner : owners) {
-    if (leases_.revoke(owner, record.value, awaited, owner == evictor) && awaited) {
+    if (leases_.revoke(owner, protocol::Revoke{record.value.id},
+                       awaited ? std::optional(key) : std::nullopt,
+                       owner == evictor ? Urgency::kSoon : Urgency::kLazy) &&
+        awaited) {
+      revocations_.await(key, owner);
+    }
+  }
+  if (was_settled) {
+    cleared_.push_back(key);
+    clear_debts(now);
+  }
+}
+
+// Every owner may have some grant on them, and to find out which would take as long as the sweep.
+void ShardLeader::revoke_generations(const std::vector<protocol::NamespaceGeneration>& begun,
+                                     LogIndex index, Time now) {
+  const Digest key = key_of_clears(index);
+  const bool was_settled = revocations_.begin(key, index);
+  const auto awaited_by = enforced(Safeguard::kAwaitClears) ? std::optional(key) : std::nullopt;
+  const ServingLeases::Body cleared = protocol::Cleared{begun, state_.roster().removals()};
+  for (const Incarnation owner : leases_.owners()) {
+    if (leases_.revoke(owner, cleared, awaited_by, Urgency::kSoon) && awaited_by) {
       revocations_.await(key, owner);
     }
   }
@@ -302,6 +339,7 @@ void ShardLeader::do_periodic_tasks(Time passed, Time now) {
     show(std::move(overdue));
   }
   clear_debts(now);
+  sweeper_.step(state_, proposals_);
   if (settling_.due(now)) {
     shortfall_.step();
     repairer_.review_owners(now);
@@ -312,7 +350,12 @@ void ShardLeader::do_periodic_tasks(Time passed, Time now) {
 }
 
 void ShardLeader::ask(const Question& question, Time now) {
-  if (const std::optional<Grants::Owners> debtors = revocations_.withhold(question)) {
+  std::optional<Grants::Owners> debtors = revocations_.withhold(question.key, question);
+  if (const Clear* clear = debtors ? nullptr : state_.unsettled_clear(question.key);
+      clear != nullptr && enforced(Safeguard::kWithholdCleared)) {
+    debtors = revocations_.withhold(key_of_clears(clear->index), question);
+  }
+  if (debtors) {
     for (const Incarnation debtor : *debtors) {
       leases_.send(debtor, protocol::Hurry{});
     }
@@ -327,7 +370,7 @@ void ShardLeader::ask(const Question& question, Time now) {
   } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
     answer_lookup(question, *lookup, now);
   } else {
-    tell_decision(question, std::get<protocol::Decided>(question.about));
+    tell_decision(question);
   }
 }
 
@@ -362,20 +405,25 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   }
 }
 
-void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided) {
-  const bool is_about_write = decided.id != WriteId{};  // Otherwise Saved is the whole answer.
+void ShardLeader::tell_decision(const Question& question) {
+  const auto* decided = std::get_if<protocol::Decided>(&question.about);
   // From the record as it is now, not as the write left it: that makes it safe as a grant.
-  if (const Record* record = state_.records().find(question.key)) {
+  const Record* record = state_.records().find(question.key);
+  if (record != nullptr) {
     for (const Incarnation holder : named(record->holders)) {
-      if (holder == question.asker && !is_about_write) {
+      if (holder == question.asker && decided == nullptr) {
         leases_.send_soon(holder, protocol::Saved{*record});
       } else if (question.tell_holders || holder == question.asker) {
         leases_.send_lazily(holder, protocol::Saved{*record});
       }
     }
   }
-  if (is_about_write) {
-    leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, term_span_});
+  if (decided != nullptr) {
+    leases_.send_soon(question.asker, protocol::Decided{decided->id, decided->outcome, term_span_});
+  } else if (const WriteId value = std::get<WriteId>(question.about);
+             record == nullptr || record->value.id != value) {
+    // If a clear has ended it meanwhile, no Revoke has named it.
+    leases_.send_soon(question.asker, protocol::Released{question.key, value});
   }
 }
 

@@ -8,6 +8,7 @@
 #include "master/core/shard_leader/repairer.h"
 #include "master/core/shard_leader/revocation_tracker.h"
 #include "master/core/shard_leader/shortfall.h"
+#include "master/core/shard_leader/sweeper.h"
 #include "master/core/shard_leader/tenure.h"
 
 namespace poolkv::master {
@@ -65,6 +66,8 @@ class ShardLeader {
 
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
                          Time now);
+  void revoke_generations(const std::vector<protocol::NamespaceGeneration>& begun, LogIndex index,
+                          Time now);
   void clear_debts(Time now);
   void do_periodic_tasks(Time passed, Time now);
   void show(std::vector<Incarnation> overdue);
@@ -73,7 +76,7 @@ class ShardLeader {
   void ask(const Question& question, Time now);
   void ask_all(std::vector<Question> questions, Time now);
   void answer_lookup(const Question& question, const protocol::Lookup& lookup, Time now);
-  void tell_decision(const Question& question, const protocol::Decided& decided);
+  void tell_decision(const Question& question);
 
   GroupId shard_;
   Term term_;
@@ -90,6 +93,7 @@ class ShardLeader {
   Shortfall shortfall_{state_};
   Repairer repairer_;
   RecentTouches touches_;
+  Sweeper sweeper_;
 
   std::vector<Digest> cleared_;  // Debts that are paid, and not yet passed to the settlement.
   ByOwner<Renewal> postponed_;

@@ -35,7 +35,13 @@ RecordTable RecordTable::blank() {
 }
 
 const Record* RecordTable::find(const Digest& key) const {
-  return page_at(page_of(key)).find(key);
+  const Record* record = page_at(page_of(key)).find(key);
+  return record != nullptr && !is_cleared(*record) ? record : nullptr;
+}
+
+const Record* RecordTable::find_cleared(const Digest& key) const {
+  const Record* record = page_at(page_of(key)).find(key);
+  return record != nullptr && is_cleared(*record) ? record : nullptr;
 }
 
 bool RecordTable::has_room_for(const Digest& key) const {
@@ -76,6 +82,12 @@ void RecordTable::erase(const Digest& key) {
   if (page_at(index).is_oversized()) {
     replace_page(index, page(index));
   }
+}
+
+void RecordTable::erase_if(size_t page_index, const std::function<bool(const Record&)>& goes) {
+  std::vector<Record> staying(page(page_index).begin(), page(page_index).end());
+  size_ -= std::erase_if(staying, goes);
+  replace_page(page_index, staying);
 }
 
 void RecordTable::add_stripes(const Digest& key, Stripes& stripes) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -24,15 +25,26 @@ class RecordTable {
   // With no pages, for a restoration to append them.
   static RecordTable blank();
 
-  size_t size() const { return size_; }
+  size_t size() const { return size_; }  // With the cleared ones.
 
-  // The pointer lasts until the next change.
+  // A cleared record stays in its page until it is erased, but is no value any more. The pointers
+  // last until the next change.
   const protocol::Record* find(const Digest& key) const;
+  const protocol::Record* find_cleared(const Digest& key) const;
+  bool is_cleared(const protocol::Record& record) const {
+    return generations_.is_over(*record.generation);
+  }
+  const protocol::Generations& generations() const { return generations_; }
+  void begin(protocol::NamespaceGeneration generation) {
+    generations_.begin(generation);
+  }  // All stripes.
+
   // False only if a worker has chosen digests that all fall into the key's page. Every search of a
   // page reads all of it, so a new key must then be refused.
   bool has_room_for(const Digest& key) const;
   void put(const protocol::Record& record);
   void erase(const Digest& key);
+  void erase_if(size_t page_index, const std::function<bool(const protocol::Record&)>& goes);
   // Adds those of all keys that share this one's page.
   void add_stripes(const Digest& key, Stripes& stripes) const;
   // If so, the change concerns every stripe.
@@ -66,6 +78,7 @@ class RecordTable {
   void split_next_page();
 
   std::shared_ptr<RecordPages> pages_ = std::make_shared<RecordPages>();
+  protocol::Generations generations_;
   alignas(64) size_t size_ = 0;  // Apart from what readers need.
   std::vector<std::shared_ptr<FrozenTable>> frozen_;
 };

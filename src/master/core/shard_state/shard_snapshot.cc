@@ -27,7 +27,10 @@ ShardSnapshot::ShardSnapshot(ShardState& state)
     }
     append_piece(piece, format_, chunks_.back());
   };
-  add(Summary{state.roster_, state.unsettled_fence_, state.events_, records_->page_count()});
+  std::vector<Clear> clears = state.clears_;
+  std::erase_if(clears, [&](const Clear& clear) { return state.is_settled(clear.index); });
+  add(Summary{state.roster_, state.unsettled_fence_, state.events_, records_->page_count(),
+              state.records_.generations().begun(), std::move(clears)});
   const auto& accounts = state.dedup_.accounts();
   for (const Incarnation writer : owners_in_order(accounts, [](auto&&...) { return true; })) {
     add(SavedAccount{writer, accounts.at(writer)});
@@ -65,6 +68,10 @@ bool ShardRestoration::add(ByteSpan chunk) {
         state_.unsettled_fence_ = summary.unsettled_fence;
         state_.events_ = summary.events;
         expected_pages_ = summary.pages;
+        for (const protocol::NamespaceGeneration generation : *summary.generations) {
+          state_.records_.begin(generation);
+        }
+        state_.clears_ = std::move(*summary.unsettled_clears);
       },
       [&](SavedAccount& saved) { state_.dedup_.restore(saved.writer, std::move(saved.account)); },
       [&](Tombstone& tombstone) { state_.add_tombstone(tombstone); },

@@ -34,6 +34,8 @@ Stripes ShardState::stripes_changed_by(std::span<const ShardCommand> commands) c
     puts += std::holds_alternative<protocol::Put>(command) ? 1 : 0;
     if (const Digest* key = key_of(command)) {
       records_.add_stripes(*key, stripes);
+    } else if (const auto* sweep = std::get_if<Sweep>(&command)) {
+      records_.add_stripes({.low = sweep->page}, stripes);
     } else if (!std::holds_alternative<Settle>(command)) {
       stripes.set();
     }
@@ -43,6 +45,13 @@ Stripes ShardState::stripes_changed_by(std::span<const ShardCommand> commands) c
 
 Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
   Effect effect;
+  applying_ = index;
+  // Whatever touches a cleared record ends it as any other value is ended, so what follows for its
+  // key need not wait for the whole clear.
+  const Digest* key = namespaces_.cleared_records() > 0 ? key_of(command) : nullptr;
+  if (const Record* cleared = key != nullptr ? records_.find_cleared(*key) : nullptr) {
+    end_value(*cleared, effect);
+  }
   std::visit([&](const auto& body) { carry_out(body, effect); }, command);
   if (effect.ended) {
     add_tombstone({index, *effect.key});
@@ -129,7 +138,12 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
       enforced(Safeguard::kCheckIncarnation)) {
     return WriteOutcome::kHolderFenced;
   }
+  if (*put.removals != roster_.namespace_with(*put.space).removals &&
+      enforced(Safeguard::kRefuseRemovedNamespace)) {
+    return WriteOutcome::kTimedOut;
+  }
   Record record{put.value, put.holders, put.pin};
+  record.generation = records_.generations().of(*put.space);
   if (const Record* old = records_.find(put.value.key)) {
     if (put.if_absent && !gives_way(*old, effect)) {
       return WriteOutcome::kKeyTaken;
@@ -170,8 +184,8 @@ void ShardState::carry_out(const protocol::Pin& pin, Effect& effect) {
     }
     Record pinned = *record;
     pinned.pinned = true;
-    holdings_.toggle(*record);
-    holdings_.toggle(pinned);
+    count_copies(*record, -1);
+    count_copies(pinned, +1);
     records_.put(pinned);
     effect.record_changed = true;
     return WriteOutcome::kApplied;
@@ -250,6 +264,7 @@ void ShardState::carry_out(const Inherit& claim, Effect& effect) {
   } else {
     effect.refused = claim;
   }
+  effect.is_claimed = !effect.refused;
 }
 
 void ShardState::carry_out(const Lose& lose, Effect& effect) {
@@ -268,8 +283,44 @@ void ShardState::carry_out(const Roster& roster, Effect& effect) {
   effect.fenced = std::ranges::any_of(roster_.entries, [&](const Roster::Entry& entry) {
     return roster.is_fenced(entry.incarnation);
   });
+  std::erase_if(clears_, [&](const Clear& clear) { return is_settled(clear.index); });
+  const size_t count = std::min(roster.namespaces->size(), protocol::kMaxNamespaces);
+  for (protocol::NamespaceId id{}; raw(id) < count; id = successor(id)) {
+    if (roster.clears_since(roster_, id)) {
+      clear(id, effect);
+    }
+  }
+  if (!effect.begun.empty()) {
+    add_tombstone({applying_, key_of_clears(applying_)});
+  }
   roster_ = roster;
   dedup_.close_fenced(roster_);
+}
+
+void ShardState::clear(protocol::NamespaceId id, Effect& effect) {
+  clears_.push_back({applying_, records_.generations().of(id), roster_.version});
+  records_.begin(effect.begun.emplace_back(records_.generations().next(id)));
+  namespaces_.clear(id);
+  if (effect.begun.back().begins_half_round()) {
+    for (uint32_t page = 0; page < records_.page_count(); ++page) {
+      carry_out(Sweep{page}, effect);
+    }
+  }
+}
+
+void ShardState::carry_out(const Sweep& sweep, Effect& effect) {
+  if (sweep.page >= records_.page_count()) {
+    return;
+  }
+  for (const Record& record : records_.page(sweep.page)) {
+    if (may_sweep(record)) {
+      count_copies(record, -1);
+      effect.swept.push_back(record.value.key);
+    }
+  }
+  if (!effect.swept.empty()) {
+    records_.erase_if(sweep.page, [&](const Record& record) { return may_sweep(record); });
+  }
 }
 
 void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
@@ -320,12 +371,39 @@ void ShardState::add_tombstone(const Tombstone& tombstone) {
 bool ShardState::has_tombstone(const Digest& key) const {
   const auto& stripe = last_tombstones_[stripe_of(key)];
   const auto last = stripe.find(key);
-  return last != stripe.end() &&
-         last->second > std::atomic_ref(settled_).load(std::memory_order_acquire);
+  return last != stripe.end() && !is_settled(last->second);
+}
+
+bool ShardState::is_settled(LogIndex index) const {
+  return index <= std::atomic_ref(settled_).load(std::memory_order_acquire);
+}
+
+const Clear* ShardState::unsettled_clear(const Digest& key) const {
+  const bool is_any = !clears_.empty() && !is_settled(clears_.back().index);
+  const Record* record = is_any ? records_.find_cleared(key) : nullptr;
+  return record != nullptr ? unsettled_clear(*record->generation) : nullptr;
+}
+
+const Clear* ShardState::unsettled_clear(protocol::NamespaceGeneration ended) const {
+  const auto clear = std::ranges::find(clears_, ended, &Clear::ended);
+  return clear != clears_.end() && !is_settled(clear->index) ? &*clear : nullptr;
+}
+
+// Until then it is only by its record that a key is known to be under the clear's tombstone.
+bool ShardState::may_sweep(const Record& record) const {
+  return records_.is_cleared(record) && (unsettled_clear(*record.generation) == nullptr ||
+                                         !enforced(Safeguard::kSweepOnlySettled));
+}
+
+LogIndex ShardState::clears_hold_through() const {
+  const auto first = std::ranges::partition_point(
+      clears_, [&](const Clear& clear) { return is_settled(clear.index); });
+  return first != clears_.end() ? first->roster_before : roster_.version;
 }
 
 void ShardState::count_copies(const Record& record, int change) {
   holdings_.toggle(record);
+  namespaces_.count(record, records_.is_cleared(record), change);
   for (const Incarnation holder : named(record.holders)) {
     if ((copies_[holder] += change) == 0) {
       copies_.erase(holder);

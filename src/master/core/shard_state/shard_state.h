@@ -9,6 +9,7 @@
 #include "master/core/membership/roster.h"
 #include "master/core/shard_state/dedup_table.h"
 #include "master/core/shard_state/holdings_table.h"
+#include "master/core/shard_state/namespace_counts.h"
 #include "master/core/shard_state/record_table.h"
 #include "protocol/admin.h"
 #include "protocol/shard.h"
@@ -39,10 +40,17 @@ struct Inherit {
   Incarnation heir{};
 };
 
+// Erases one page's cleared records. It is in the log, since their number decides how pages split.
+struct Sweep {
+  static constexpr Format kSince = Format::k11;
+
+  uint32_t page = 0;
+};
+
 // A log entry is a batch of these.
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
-                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit>;
+                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit, Sweep>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -51,17 +59,33 @@ struct Effect {
   bool record_changed = false;  // Its holders should be told.
   Incarnation dismissed{};      // A holder that the record names no longer.
   std::optional<Inherit> refused;
-  Incarnation asker{};  // Who is waiting for `decided`, if anyone.
+  bool is_claimed = false;  // The record names the heir, which is the asker.
+  Incarnation asker{};      // Who is waiting for `decided`, if anyone.
   protocol::Decided decided;
   Incarnation evictor{};
   std::optional<protocol::EventKind> event;
   bool fenced = false;
+  std::vector<protocol::NamespaceGeneration> begun;  // By clears.
+  std::vector<Digest> swept;
 };
 
 struct Tombstone {
   LogIndex index{};
   Digest key;
 };
+
+// The clears of one roster leave one tombstone, under a key of their own, for all that they end.
+struct Clear {
+  LogIndex index{};
+  protocol::NamespaceGeneration ended{};
+  LogIndex roster_before{};  // Its version.
+
+  bool operator==(const Clear&) const = default;
+};
+
+constexpr Digest key_of_clears(LogIndex index) {
+  return {UINT64_MAX, raw(index)};
+}
 
 // One thread applies commands. Others may meanwhile read the roster, and any key's record and
 // tombstone, outside the stripes that those commands change.
@@ -79,9 +103,17 @@ class ShardState {
   // Keys whose old value may still be served somewhere, oldest first.
   const std::deque<Tombstone>& tombstones() const { return tombstones_; }
   bool has_tombstone(const Digest& key) const;
+  // The clear that has ended the key's value, until it is settled. Otherwise null.
+  const Clear* unsettled_clear(const Digest& key) const;
+  const Clear* unsettled_clear(protocol::NamespaceGeneration ended) const;
+  bool may_sweep(const protocol::Record& record) const;
+  // Every clear that the root had committed by this version is settled here.
+  LogIndex clears_hold_through() const;
   // The latest fence, until it is settled; then zero.
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
+  uint64_t values() const { return records_.size() - namespaces_.cleared_records(); }
+  const NamespaceCounts& namespaces() const { return namespaces_; }
   // How many records name each incarnation.
   const ByOwner<uint64_t>& copies() const { return copies_; }
   // How many of those copies are with owners that are fenced or silent.
@@ -104,6 +136,7 @@ class ShardState {
   void carry_out(const Lose& lose, Effect& effect);
   void carry_out(const Roster& roster, Effect& effect);
   void carry_out(const Settle& settle, Effect& effect);
+  void carry_out(const Sweep& sweep, Effect& effect);
   static void carry_out(const StartEmpty& start, Effect& effect);
 
   // Runs `write`, which returns its outcome, unless it is decided already.
@@ -114,6 +147,8 @@ class ShardState {
   bool gives_way(const protocol::Record& record, Effect& effect) const;
   void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
+  void clear(protocol::NamespaceId id, Effect& effect);
+  bool is_settled(LogIndex index) const;
   void add_tombstone(const Tombstone& tombstone);
   void prefetch_copies(const Digest& key, const protocol::Holders& holders, int step) const;
   void count_copies(const protocol::Record& record, int change);
@@ -122,13 +157,16 @@ class ShardState {
   alignas(64) Roster roster_;
   // By stripe. A settled one stays until its room is wanted, so that Settle changes no stripe.
   std::vector<absl::flat_hash_map<Digest, LogIndex>> last_tombstones_{kStripes};
+  std::vector<Clear> clears_;   // In order. The settled ones stay likewise.
   mutable LogIndex settled_{};  // Readers load it while it rises.
   alignas(64) DedupTable dedup_;
+  LogIndex applying_{};
   std::deque<Tombstone> tombstones_;
   LogIndex unsettled_fence_{};
   uint64_t events_ = 0;
   ByOwner<uint64_t> copies_;
   HoldingsTable holdings_;
+  NamespaceCounts namespaces_;
 };
 
 }  // namespace poolkv::master

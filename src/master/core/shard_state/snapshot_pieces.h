@@ -10,6 +10,8 @@ struct Summary {
   LogIndex unsettled_fence{};
   uint64_t events = 0;
   uint64_t pages = 0;
+  Since<Format::k11, std::vector<protocol::NamespaceGeneration>> generations;
+  Since<Format::k11, std::vector<Clear>> unsettled_clears;
 };
 
 struct SavedAccount {

@@ -277,13 +277,14 @@ void ShardWriter::make_report() {
   std::shared_ptr<const ShardReport> report = std::make_shared<ShardReport>(
       ShardReport{{.shard = id_,
                    .term = leader_->term(),
-                   .values = state_.records().size(),
-                   .under_replicated = leader_->under_replicated(),
+                   .values = state_.values(),
+                   .under_replicated = std::min(leader_->under_replicated(), state_.values()),
                    .roster_version = state_.roster().version,
                    .events = state_.events(),
                    .fences_hold_through = leader_->fences_hold_through(),
                    .format = *state_.roster().format,
-                   .in_one_zone = leader_->in_one_zone()},
+                   .in_one_zone = std::min(leader_->in_one_zone(), state_.values()),
+                   .clears_hold_through = state_.clears_hold_through()},
                   {state_.copies().begin(), state_.copies().end()}});
   const std::lock_guard lock(report_mutex_);
   report_.swap(report);

@@ -58,7 +58,14 @@ protocol::Vote Voter::vote(const protocol::QuorumLookup& lookup) const {
       !state_.has_tombstone(lookup.key) || !enforced(Safeguard::kAbstainUnsettled);
   const protocol::Record* record = state_.records().find(lookup.key);
   if (record == nullptr) {
-    return is_settled ? protocol::Vote(protocol::Absent{}) : protocol::Ending{};
+    const bool is_being_cleared =
+        state_.unsettled_clear(lookup.key) != nullptr && enforced(Safeguard::kAbstainInClears);
+    return is_settled && !is_being_cleared ? protocol::Vote(protocol::Absent{})
+                                           : protocol::Ending{};
+  }
+  if (roster.clears_since(state_.roster(), protocol::namespace_of(*record->generation)) &&
+      enforced(Safeguard::kAbstainBeforeClears)) {
+    return protocol::Abstains{};
   }
   // A value that nobody holds is not there to be had, and only a leader can commit its loss.
   if (!is_settled || roster.is_lost(record->holders)) {

@@ -130,7 +130,8 @@ Hold Copies::granted(const Digest& key) {
 }
 
 bool Copies::has_current_grant(const Copy& copy) const {
-  return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key));
+  return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key)) &&
+         (!is_cleared(copy) || !enforced(Safeguard::kVoidClearedGrants));
 }
 
 bool Copies::has_current_record(const Copy& copy, Time since) const {
@@ -148,6 +149,7 @@ bool Copies::allocate(Copy& copy) {
   if (std::exchange(allocated_at_, context_.now) != context_.now) {
     collect_hits();
   }
+  make_room_from_cleared(copy.value.size);
   copy.block_state = copy.role == Role::kCached ? BlockState::kCached : BlockState::kPending;
   copy.extent = space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now);
   refresh(copy);
@@ -186,6 +188,11 @@ void Copies::refresh(Copy& copy) {
 
 void Copies::apply_record(Copy& copy, const protocol::Record& record, bool granted) {
   copy.holders = record.holders;
+  copy.generation = *record.generation;
+  if (is_cleared(copy)) {
+    end(copy);
+    return;
+  }
   copy.pinned = record.pinned;
   if (protocol::names(record.holders, context_.self) && copy.whole) {
     if (std::exchange(copy.role, Role::kSaved) != Role::kSaved) {

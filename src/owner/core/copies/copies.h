@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
+#include <set>
 
 #include "owner/core/context.h"
 #include "owner/core/copies/copy.h"
@@ -64,6 +66,12 @@ class Copies : private BlockUsage {
   // Passes the workers' local hits on to Space, and to the values' other holders.
   void collect_hits();
 
+  // From now on none of the values that it revokes is served. Their copies end a few at a time, or
+  // when their room is wanted.
+  void on_cleared(GroupId shard, const protocol::Cleared& cleared);
+  bool has_cleared() const { return !unsearched_.empty(); }
+  void end_some_cleared();
+
   // Frees what nobody needs any more.
   void sweep();
   // Tries again to free the copies that workers' leases kept.
@@ -78,6 +86,11 @@ class Copies : private BlockUsage {
   bool try_slide(SlotId slot, Extent to) override;
 
   Hold add();
+  void stop_hits(GroupId shard, protocol::NamespaceId id);
+  bool is_cleared(const Copy& copy) const;
+  uint64_t end_next_if_cleared();  // Returns the room that it has given up.
+  void end_search(GroupId shard);
+  void make_room_from_cleared(uint64_t bytes);
   void save(Copy& copy, const protocol::Record& record);
   void write_row(const Copy& copy);
   void list_in(GroupId shard, Copy& copy);
@@ -94,6 +107,11 @@ class Copies : private BlockUsage {
   absl::flat_hash_map<WriteId, SlotId> by_value_;
   absl::flat_hash_map<Digest, SlotId> by_key_;  // The copy that was last granted.
   absl::flat_hash_map<GroupId, std::vector<SlotId>> by_shard_;
+
+  std::vector<protocol::Generations> generations_;  // By shard.
+  std::set<protocol::NamespaceId> suspended_;
+  // So many of the first in a shard's list may be cleared. None ever moves to a later place.
+  std::map<GroupId, size_t> unsearched_;
 
   std::vector<SlotId> review_;
   std::vector<SlotId> leased_;

@@ -32,7 +32,9 @@ struct Copy {
   Integrity integrity = Integrity::kTrusted;
   bool was_filled_in_place = false;
 
-  Epoch grant{};       // May be served while this is its shard's epoch.
+  Epoch grant{};  // May be served while this is its shard's epoch.
+  // Empty until a record has told it. The value ends with its generation.
+  std::optional<protocol::NamespaceGeneration> generation;
   bool ended = false;  // Nothing can find it any more. It goes with its last hold and lease.
   bool pinned = false;
   bool evicting = false;

@@ -5,6 +5,9 @@
 namespace poolkv::owner {
 
 void Evictor::poll() {
+  if (copies_.has_cleared()) {
+    return;  // Their room goes first.
+  }
   Space& space = copies_.space();
   // Moves come first, since what they cannot give is left to evictions.
   for (const Move& move : space.plan_moves(context_.now)) {

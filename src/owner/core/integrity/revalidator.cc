@@ -18,7 +18,8 @@ AuditPlan::Kind kind_of(const Copy& copy) {
 }
 
 protocol::Record record_of(const Copy& copy) {
-  return {copy.value, copy.holders, copy.pinned};
+  return {copy.value, copy.holders, copy.pinned,
+          copy.generation.value_or(protocol::NamespaceGeneration{})};
 }
 
 }  // namespace

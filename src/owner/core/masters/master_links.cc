@@ -133,6 +133,7 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   }
   group.deadline = std::max(group.deadline, sent + protocol::kServingLease);
   group.roster = std::max(group.roster, renewed.roster);
+  group.clears_hold_through = *renewed.clears_hold_through;
   group.admitted_saves = renewed.admitted_saves;
   group.has_been_whole |= renewed.is_whole;
   witness(shard, renewed.term_span);

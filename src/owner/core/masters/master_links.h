@@ -62,6 +62,7 @@ class MasterLinks {
   ChangeId change_id(GroupId shard) const { return group(shard).seen.change_id; }
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   LogIndex roster(GroupId shard) const { return group(shard).roster; }  // As of its lease.
+  LogIndex clears_hold_through(GroupId shard) const { return group(shard).clears_hold_through; }
   Percent admitted_saves(GroupId shard) const { return group(shard).admitted_saves; }
   bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
   // When its lease or its epoch last ended, or else when the lease will.
@@ -112,6 +113,7 @@ class MasterLinks {
     Epoch epoch{};
     Time deadline;
     LogIndex roster{};
+    LogIndex clears_hold_through{};
     Time cut_off_at;
     Percent admitted_saves = kAll;
     uint64_t revocations = 0;  // In this epoch.

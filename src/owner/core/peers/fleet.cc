@@ -41,6 +41,9 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   for (const Member& member : update.changed) {
     take_member(member);
   }
+  for (const protocol::Namespace& space : *update.namespaces) {
+    context_.namespaces.take(space);
+  }
   if (!update.changed.empty()) {
     list_live_owners();
   }

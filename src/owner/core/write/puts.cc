@@ -51,13 +51,16 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
     copy->was_filled_in_place = *filled.was_in_place;
-    Put& put =
-        add({.copy = copy,
-             .share = credit_.take_to_send(copy->value.size),
-             .claim = std::move(claim),
-             .receipt = receipts[index],
-             .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
-             .deadline = deadline_of(worker, request)});
+    Put& put = add({.copy = copy,
+                    .share = credit_.take_to_send(copy->value.size),
+                    .claim = std::move(claim),
+                    .receipt = receipts[index],
+                    .commit = {.value = copy->value,
+                               .pin = request.pin,
+                               .if_absent = request.if_absent,
+                               .space = context_.namespaces.of(worker),
+                               .removals = context_.namespaces.bound(worker).removals},
+                    .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
     if (request.if_absent && !request.pin && !copy->was_sifted && credit_.has_line()) {
       look_first(put);
@@ -149,7 +152,11 @@ void Puts::start_again(WriteId id) {
   Put& put = add({.copy = last.copy,
                   .claim = std::move(last.claim),
                   .receipt = last.receipt,
-                  .commit = {.value = value, .pin = last.commit.pin, .if_absent = true},
+                  .commit = {.value = value,
+                             .pin = last.commit.pin,
+                             .if_absent = true,
+                             .space = last.commit.space,
+                             .removals = last.commit.removals},
                   .deadline = last.deadline,
                   .found_value = found_value});
   puts_.erase(id);

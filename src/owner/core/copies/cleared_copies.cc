@@ -1,0 +1,100 @@
+// How Copies takes a clear. It may end millions, so it walks over them only after it has confirmed.
+#include "base/sabotage.h"
+#include "owner/core/copies/copies.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// A step keeps the owner's other work waiting for some tens of microseconds.
+constexpr size_t kSlotsSearchedPerStep = 512;
+constexpr size_t kCopiesEndedPerStep = 32;
+
+}  // namespace
+
+void Copies::on_cleared(GroupId shard, const protocol::Cleared& cleared) {
+  generations_.resize(context_.settings.shards + 1);
+  protocol::Generations& generations = generations_[raw(shard)];
+  for (const protocol::NamespaceGeneration begun : cleared.begun) {
+    const protocol::NamespaceId id = protocol::namespace_of(begun);
+    if (generations.of(id) == begun) {
+      continue;
+    }
+    generations.begin(begun);
+    unsearched_[shard] = in_shard(shard).size();
+    if (begun.begins_half_round()) {
+      make_room_from_cleared(UINT64_MAX);
+    } else if (enforced(Safeguard::kSuspendHits)) {
+      stop_hits(shard, id);
+    }
+  }
+  if (has_cleared()) {
+    for (const protocol::NamespaceId id : context_.namespaces.outdated_ids(cleared.removals)) {
+      stop_hits(shard, id);
+    }
+  }
+}
+
+void Copies::stop_hits(GroupId shard, protocol::NamespaceId id) {
+  if (id != protocol::kDefaultNamespace) {
+    suspended_.insert(id);
+    context_.shared_index.suspend_hits(id, true);
+    return;
+  }
+  // Its workers may be of release 0.1, and heed no suspension.
+  for (const SlotId slot : in_shard(shard)) {
+    if (Copy& copy = copies_[raw(slot)]; is_cleared(copy)) {
+      unpublish(copy);
+    }
+  }
+}
+
+bool Copies::is_cleared(const Copy& copy) const {
+  return !generations_.empty() && copy.generation &&
+         generations_[raw(copy.listed_in)].is_over(*copy.generation);
+}
+
+void Copies::end_some_cleared() {
+  size_t ended = 0;
+  for (size_t slots = 0;
+       has_cleared() && slots < kSlotsSearchedPerStep && ended < kCopiesEndedPerStep; ++slots) {
+    ended += end_next_if_cleared() > 0 ? 1 : 0;
+  }
+}
+
+void Copies::make_room_from_cleared(uint64_t bytes) {
+  if (!has_cleared()) {
+    return;
+  }
+  for (uint64_t freed = 0; has_cleared() && freed < std::max(bytes, pool::kPageBytes);) {
+    freed += end_next_if_cleared();
+  }
+  sweep();
+}
+
+uint64_t Copies::end_next_if_cleared() {
+  auto& [shard, left] = *unsearched_.begin();
+  const std::span<const SlotId> slots = in_shard(shard);
+  left = std::min(left, slots.size());
+  if (left == 0) {
+    end_search(shard);
+    return 0;
+  }
+  const Copy& copy = copies_[raw(slots[--left])];
+  if (copy.ended || !is_cleared(copy)) {
+    return 0;
+  }
+  end(*at(copy.slot));
+  return std::max<uint64_t>(copy.value.size, pool::kPageBytes);
+}
+
+void Copies::end_search(GroupId shard) {
+  unsearched_.erase(shard);
+  if (unsearched_.empty()) {
+    for (const protocol::NamespaceId id : std::exchange(suspended_, {})) {
+      context_.shared_index.suspend_hits(id, false);
+    }
+  }
+}
+
+}  // namespace poolkv::owner
