@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 
 from harness import ROOT
+from poolkv import integrations
 from poolkv.integrations._versions import KNOWN_VERSIONS, has_known_version
 from poolkv.integrations.lmcache import PoolKVConnector
 
@@ -22,7 +23,7 @@ def install():
     def install_engine(engine, version):
         sys.modules[engine] = SimpleNamespace(__version__=version)
 
-    with mock.patch.dict(sys.modules):
+    with mock.patch.dict(sys.modules), mock.patch.dict(vars(integrations)):
         for name in [*filter(parts.match, sys.modules)]:
             del sys.modules[name]
         yield install_engine
@@ -43,19 +44,24 @@ def test_which_versions_are_known(install, engine, known, unknown):
 
 
 @pytest.mark.parametrize(
-    ("backend", "engine", "version"),
-    [("vllm_connector", "vllm", "0.30.0"), ("vllm", "vllm", "0.35.0"), ("sglang", "sglang", "1.1")],
+    ("backend", "name", "engine", "version"),
+    [
+        ("vllm_connector", "PoolKVConnector", "vllm", "0.30.0"),
+        ("vllm", "PoolKVTier", "vllm", "0.35.0"),
+        ("sglang", "PoolKVStorage", "sglang", "1.1"),
+    ],
 )
-def test_a_backend_refuses_before_it_imports_a_part(install, backend, engine, version):
+def test_a_backend_refuses_before_it_imports_a_part(install, backend, name, engine, version):
     install(engine, version)
     with pytest.raises(RuntimeError, match=f"poolkv cannot work with {engine} {version}"):
-        importlib.import_module(f"poolkv.integrations.{backend}")
+        getattr(importlib.import_module(f"poolkv.integrations.{backend}"), name)
 
 
 def test_lmcache_is_refused_both_in_vllm_and_in_its_own_server(monkeypatch):
     in_vllm = "poolkv.integrations.vllm_connector.lmcache"
     monkeypatch.setitem(sys.modules, "lmcache", SimpleNamespace(__version__="0.6.0"))
-    monkeypatch.delitem(sys.modules, in_vllm, raising=False)
+    for name in (in_vllm, "poolkv.integrations.lmcache._connector"):
+        monkeypatch.delitem(sys.modules, name, raising=False)
     for start in (PoolKVConnector, lambda: importlib.import_module(in_vllm)):
         with pytest.raises(RuntimeError, match=r"poolkv cannot work with lmcache 0\.6\.0"):
             start()
@@ -67,7 +73,7 @@ def test_a_plugin_imports_nothing_of_an_unknown_engine(install, group):
     install(engine, "9.0.0")
     (plugin,) = entry_points(group=group, name="poolkv")
     plugin.load()()
-    assert f"poolkv.integrations.{engine}_weights" not in sys.modules
+    assert f"poolkv.integrations.{engine}.weights" not in sys.modules
 
 
 def test_the_manual_lists_the_known_versions():
