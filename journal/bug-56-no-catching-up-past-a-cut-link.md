@@ -10,7 +10,7 @@ end heard from the third that it had missed a change, but only a leader can brin
 a master that merely restarts with such a link down got no floor in the groups that the other end led. It was never ready, and when that other master died, those groups stopped, though two of three masters ran.
 
 **Fix.** A replica that lags says so to every master that it hears, and voters pass that on with their promises. If for 3 s a voter is in touch with a laggard and the leader is not, the
-leader lends it the group. It comes back once the laggard has caught up. See `consensus/election/lagging_replicas.h`.
+leader lends it the group. It comes back once the laggard has caught up. See `consensus/leadership/lagging_replicas.h`.
 
 **Tests.** `LaggardTest` in node_test.cc has a restart, a missed change and a new member, with the link down each way. `test_a_master_catches_up_though_its_link_to_another_stays_down`, in
 test_cut_links.py, fails on the old daemons. It replaces the test that ran the two seeds, since any change to a core gives those another course. The simulator now also restarts a master at one end of its cut link,

@@ -19,11 +19,13 @@ add_library(poolkv_census STATIC recovery/census.cc)
 target_link_libraries(poolkv_census PUBLIC poolkv_base)
 
 add_library(poolkv_consensus STATIC
-  leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
-  election/election_timer.cc election/fitness.cc
+  leader.cc node.cc peers.cc replica.cc replica_set.cc replica_state.cc
+  election/election_timer.cc
+  leadership/fitness.cc leadership/transfer.cc
+  membership/member_changes.cc membership/placement.cc
   raft/raft.cc
-  recovery/format.cc recovery/rejoin.cc recovery/roll_call.cc recovery/run_table.cc
-  recovery/stoppage.cc recovery/witness.cc
+  recovery/format.cc recovery/node_recovery.cc recovery/rejoin.cc recovery/retirement.cc
+  recovery/roll_call.cc recovery/run_table.cc recovery/stoppage.cc recovery/witness.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)

@@ -44,12 +44,12 @@ struct Promise {
   bool would_lead = false;                 // Its disk works, and it is not leaving.
   bool can_write = false;                  // Its disk works.
   bool is_backed = false;                  // See election/reachable_voters.h.
-  bool is_steady = false;                  // See election/fitness.h.
+  bool is_steady = false;                  // See leadership/fitness.h.
   bool gets_its_cores = false;             // The same.
   bool failed_as_transfer_target = false;  // The same.
-  uint32_t reach = 0;                      // See election/reach.h.
+  uint32_t reach = 0;                      // See leadership/reach.h.
   bool needs_snapshot = false;             // Its log may be of another history.
-  std::vector<MasterId> lagging_replicas;  // See election/lagging_replicas.h.
+  std::vector<MasterId> lagging_replicas;  // See leadership/lagging_replicas.h.
 };
 
 // The reply to a Descent, from a master that has yet to take its full place in the group.

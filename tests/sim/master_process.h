@@ -32,7 +32,9 @@ class MasterProcess : public Process,
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
   bool leads_a_group() const { return is_running() && node_->status(clock()).leads > 0; }
-  CommitHistory commit_history(GroupId group) const { return node_->commit_history(group); }
+  CommitHistory commit_history(GroupId group) const {
+    return node_->recovery().commit_history(group);
+  }
 
   void give(const protocol::Order& order);
   void recover(const protocol::RecoveryOrder& order);  // As given on its own host.

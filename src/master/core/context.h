@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "consensus/groups.h"
+#include "consensus/recovery/recovery.h"
 #include "master/core/crew.h"
 #include "master/core/event_feed.h"
 #include "master/core/membership/fleet_state.h"
@@ -18,6 +19,7 @@ struct Context {
 
   // For the consensus thread, but for what FleetState offers to any.
   consensus::Groups& groups;
+  consensus::Recovery& recovery = groups.recovery();
   Random random;
   FleetState fleet;  // The root's state, as far as it has reached this master.
   Outbox outbox;
@@ -33,7 +35,7 @@ struct Context {
   Signal needs_round;  // Some shard's leader has work that should not wait.
 
   void announce(GroupId group, Term term) {
-    owners.announce({group, term, groups.membership_history(group)});
+    owners.announce({group, term, recovery.membership_history(group)});
   }
   protocol::FormatStatus format_status() const {
     return formats.status(groups.format(), fleet.facts(), owners);

@@ -316,8 +316,9 @@ bool Server::may_miss(MasterId disk, Time now) const {
   const bool bars_recovery = !node_.caught_up() && master_.owners_hear(disk, now);
   // A newcomer does not know who votes in the groups that have yet to call for it.
   return disk != self_ && disk_at_address_of(disk) != disk &&
-         (node_.awaits_votes() || bars_recovery || node_.must_hear(disk) ||
-          node_.seeks(disk, now) || std::ranges::any_of(node_.replicas(now), counts_on_it));
+         (node_.awaits_votes() || bars_recovery || node_.recovery().must_hear(disk) ||
+          node_.recovery().retirement().seeks(disk, now) ||
+          std::ranges::any_of(node_.replicas(now), counts_on_it));
 }
 
 }  // namespace poolkv::master

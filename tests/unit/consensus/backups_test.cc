@@ -46,8 +46,8 @@ class BackupsTest : public testing::Test {
     EXPECT_TRUE(leader.propose(group, encode(uint64_t{1} << 60)));
     fleet_->run(500ms);
     EXPECT_EQ(fleet_->committed(group), before + 1);
-    const ChangeId change_id = leader.membership_history(group).newest();
-    return {change_id, leader.commit_history(group).newest(), change_id};
+    const ChangeId change_id = leader.recovery().membership_history(group).newest();
+    return {change_id, leader.recovery().commit_history(group).newest(), change_id};
   }
 
   // They hear only each other.
@@ -87,15 +87,15 @@ class BackupsTest : public testing::Test {
   void expect_the_backups_to_wait() {
     for (const auto& [master, backup] : backups_) {
       machine(master).is_astray = false;
-      machine(master).node->take_attendance({.present = 1, .missing = {"o1"}});
+      machine(master).node->recovery().take_attendance({.present = 1, .missing = {"o1"}});
     }
     EXPECT_FALSE(fleet_->run_until([&] { return a_backup_leads(); }, 3s));
   }
 
   void let_the_owners_return(const std::vector<ObservedCommit>& seen = {}) {
     for (const auto& [master, backup] : backups_) {
-      machine(master).node->witness(kShard, seen);
-      machine(master).node->take_attendance({.present = 2});
+      machine(master).node->recovery().witness(kShard, seen);
+      machine(master).node->recovery().take_attendance({.present = 2});
     }
   }
 
@@ -135,7 +135,10 @@ class BackupsTest : public testing::Test {
   }
 
   ChangeId newest_change_id() {
-    return machine(fleet_->sure_leader(kShard).value()).node->membership_history(kShard).newest();
+    return machine(fleet_->sure_leader(kShard).value())
+        .node->recovery()
+        .membership_history(kShard)
+        .newest();
   }
 
   Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
@@ -156,17 +159,18 @@ TEST_F(BackupsTest, ALoneVoterThatHasElectedItselfCostsNoGoodDiskItsReplica) {
 
 TEST_F(BackupsTest, NoHistoryIsBelievedThatLacksAnEntryThoughItHasEveryChangeId) {
   back_up({1});
-  const CommitHistory backups = machine(1).node->commit_history(kShard);
+  const CommitHistory backups = machine(1).node->recovery().commit_history(kShard);
   ASSERT_TRUE(commits());
-  const MembershipHistory membership_history = machine(1).node->membership_history(kShard);
-  const CommitHistory rightful = machine(1).node->commit_history(kShard);
+  const MembershipHistory membership_history =
+      machine(1).node->recovery().membership_history(kShard);
+  const CommitHistory rightful = machine(1).node->recovery().commit_history(kShard);
 
   // The first has applied that entry. The second has no replica, and an owner tells it.
-  machine(2).node->witness(
+  machine(2).node->recovery().witness(
       kShard, {{membership_history.newest(), rightful.newest(), membership_history.newest()}});
   for (const int master : {1, 2}) {
-    EXPECT_TRUE(machine(master).node->believes(kShard, membership_history, rightful));
-    EXPECT_FALSE(machine(master).node->believes(kShard, membership_history, backups));
+    EXPECT_TRUE(machine(master).node->recovery().believes(kShard, membership_history, rightful));
+    EXPECT_FALSE(machine(master).node->recovery().believes(kShard, membership_history, backups));
   }
 }
 
@@ -178,7 +182,7 @@ TEST_F(BackupsTest, AnOwnersWordStopsItAndItSaysSo) {
   restore();
   ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
 
-  machine(1).node->witness(kShard, {{change_id}});
+  machine(1).node->recovery().witness(kShard, {{change_id}});
   fleet_->run(2s);
 
   EXPECT_FALSE(a_backup_leads());
@@ -190,7 +194,8 @@ TEST_F(BackupsTest, ALeaderGoesBeyondATermThatAnOwnerHasHeard) {
   back_up({1, 2, 3});
   const Term heard{raw(term_of(1)) + 50};
 
-  machine(1).node->witness(kShard, {{.term = heard}, {.term = Term{kLeastResetLeap - 1}}});
+  machine(1).node->recovery().witness(kShard,
+                                      {{.term = heard}, {.term = Term{kLeastResetLeap - 1}}});
 
   ASSERT_TRUE(fleet_->run_until([&] { return term_of(2) > heard; }));
   ASSERT_TRUE(settles());
@@ -202,7 +207,7 @@ TEST_F(BackupsTest, AFollowerDisturbsNobodyForATermThatAnOwnerHasHeard) {
   back_up({1, 2, 3});
   const Term term = term_of(1);
 
-  machine(2).node->witness(kShard, {{.term = successor(term)}});
+  machine(2).node->recovery().witness(kShard, {{.term = successor(term)}});
   fleet_->run(2s);
 
   EXPECT_EQ(term_of(1), term);
@@ -217,7 +222,7 @@ TEST_F(BackupsTest, WhatItHasCommittedByItselfNeverPassesForTheLeadersEntries) {
   let_the_backups_elect(40);  // So its log is the longer.
   fleet_->heal();
   ASSERT_FALSE(fleet_->run_until(
-      [&] { return machine(1).node->membership_history(kShard).has(change_id); }, 5s));
+      [&] { return machine(1).node->recovery().membership_history(kShard).has(change_id); }, 5s));
 
   const size_t committed = fleet_->committed(kShard);
   fleet_->isolate(fleet_->sure_leader(kShard).value());
@@ -284,8 +289,8 @@ TEST_F(BackupsTest, AVoterThatHasOnlyMissedAChangeStillHelpsElectALeader) {
   fleet_->crash(0);
   fleet_->place(kShard, {1, 2, 3, 0});
   ASSERT_TRUE(fleet_->run_until(
-      [&] { return machine(2).node->membership_history(kShard).newest() != before; }));
-  machine(3).node->witness(kShard, {{newest_change_id()}});
+      [&] { return machine(2).node->recovery().membership_history(kShard).newest() != before; }));
+  machine(3).node->recovery().witness(kShard, {{newest_change_id()}});
 
   fleet_->heal();
   fleet_->crash(1);
@@ -321,13 +326,13 @@ TEST_F(BackupsTest, AFalseRootRetiresNoGoodDisk) {
       fleet_->run_until([&] { return machine(0).node->propose(kRootGroup, encode(uint64_t{1})); }));
   ASSERT_TRUE(fleet_->run_until([&] { return fleet_->committed(kRootGroup) > 0; }));
   fleet_->entries(kRootGroup).clear();
-  machine(0).node->retire({machine(1).id});  // As that entry says.
+  machine(0).node->recovery().retire({machine(1).id});  // As that entry says.
   fleet_->heal();
   fleet_->run(5s);
   put_in({{0, {}}});
   ASSERT_TRUE(settles()) << fleet_->describe();
 
-  EXPECT_FALSE(contains(machine(0).node->retired(), machine(1).id));
+  EXPECT_FALSE(contains(machine(0).node->recovery().retired(), machine(1).id));
   EXPECT_FALSE(fleet_->status(1).is_retired);
 }
 
@@ -357,7 +362,7 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
     fleet_->run(Duration(random.below(3'000'000'000)));
     for (const auto& [master, backup] : backups_) {
       if (random.below(2) == 0) {
-        machine(master).node->witness(kShard, {{change_id}});
+        machine(master).node->recovery().witness(kShard, {{change_id}});
       }
     }
     if (forks) {
@@ -382,7 +387,8 @@ TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
     ASSERT_TRUE(settles());
   }
   ASSERT_TRUE(commits(1));
-  const ObservedCommit seen{newest_change_id(), machine(1).node->commit_history(kShard).newest(),
+  const ObservedCommit seen{newest_change_id(),
+                            machine(1).node->recovery().commit_history(kShard).newest(),
                             newest_change_id()};
   cut_power();
   const MemoryDisk good = machine(1).disk;
@@ -392,7 +398,8 @@ TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
   ASSERT_TRUE(commits(raw(seen.term_span.last)));
   fleet_->run(200ms);
 
-  const ObservedCommit forked{newest_change_id(), machine(2).node->commit_history(kShard).newest(),
+  const ObservedCommit forked{newest_change_id(),
+                              machine(2).node->recovery().commit_history(kShard).newest(),
                               newest_change_id()};
   fleet_->entries(kShard) = rightful;
   put_in({{1, good}});
@@ -401,8 +408,8 @@ TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
   fleet_->run(10s);
 
   for (const int master : {1, 2, 3}) {
-    ASSERT_EQ(machine(master).node->bears_out(kShard, seen), master == 1);
-    ASSERT_EQ(machine(master).node->bears_out(kShard, forked), master != 1);
+    ASSERT_EQ(machine(master).node->recovery().bears_out(kShard, seen), master == 1);
+    ASSERT_EQ(machine(master).node->recovery().bears_out(kShard, forked), master != 1);
   }
   ASSERT_EQ(fleet_->sure_leader(kShard), std::nullopt);
   put_in(others);
@@ -423,14 +430,15 @@ TEST_F(BackupsTest, OneGoodDiskThatIsPutBackBringsTheBackupsUpToDate) {
 
   expect_the_good_disks_to_win();
   for (const int master : {1, 2, 3}) {
-    EXPECT_TRUE(machine(master).node->bears_out(kShard, seen));
+    EXPECT_TRUE(machine(master).node->recovery().bears_out(kShard, seen));
   }
 }
 
 TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
   back_up({1, 2, 3});
   ASSERT_TRUE(commits(1));
-  const ObservedCommit seen{newest_change_id(), machine(1).node->commit_history(kShard).newest(),
+  const ObservedCommit seen{newest_change_id(),
+                            machine(1).node->recovery().commit_history(kShard).newest(),
                             newest_change_id()};
   ASSERT_TRUE(commits());  // So each disk records that it has applied that.
   fleet_->run(200ms);
@@ -442,7 +450,7 @@ TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
   put_in({{3, good}});
   fleet_->run(5s);
 
-  EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
+  EXPECT_TRUE(machine(3).node->recovery().bears_out(kShard, seen));
   EXPECT_FALSE(machine(3).node->caught_up());
 }
 
@@ -457,7 +465,7 @@ TEST_F(BackupsTest, NorIsItIfItsLastEntryIsAllThatTheBackupsLack) {
   put_in({{3, good}});
   fleet_->run(5s);
 
-  EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
+  EXPECT_TRUE(machine(3).node->recovery().bears_out(kShard, seen));
 }
 
 TEST_F(BackupsTest, AMasterIsNoRivalOnceItsGoodDiskIsBack) {
@@ -474,7 +482,7 @@ TEST_F(BackupsTest, AMasterIsNoRivalOnceItsGoodDiskIsBack) {
 
   put_in(others);
   for (const int master : {1, 2}) {  // So no new leader's word clears it up.
-    machine(master).node->take_attendance({.missing = {"o0"}});
+    machine(master).node->recovery().take_attendance({.missing = {"o0"}});
   }
   fleet_->run(5s);
 
@@ -496,7 +504,7 @@ TEST_F(BackupsTest, MostGoodDisksGoOnBesideABackup) {
 
   expect_the_good_disks_to_win();
   for (const int master : {1, 2, 3}) {
-    EXPECT_TRUE(machine(master).node->bears_out(kShard, seen));
+    EXPECT_TRUE(machine(master).node->recovery().bears_out(kShard, seen));
   }
 }
 
@@ -515,7 +523,7 @@ TEST_F(BackupsTest, MostGoodDisksGoOnThoughOneHasMissedAllThatTheBackupLacks) {
 
   expect_the_good_disks_to_win();
   for (const int master : {1, 2, 3}) {
-    EXPECT_TRUE(machine(master).node->bears_out(kShard, seen));
+    EXPECT_TRUE(machine(master).node->recovery().bears_out(kShard, seen));
   }
 }
 
@@ -559,7 +567,7 @@ TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
     }
     restore();
     for (const int master : {1, 2, 3}) {
-      machine(master).node->witness(kRootGroup, {seen});
+      machine(master).node->recovery().witness(kRootGroup, {seen});
     }
     EXPECT_FALSE(fleet_->run_until([&] { return a_backup_leads(); }, 3s));
 
@@ -603,8 +611,8 @@ TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntries
   fleet_->crash(leader == 2 ? 1 : 2);  // So 3 must have it.
   ASSERT_TRUE(fleet_->run_until([&] { return fleet_->committed(kShard) > before; }));
   const ChangeId change_id = newest_change_id();
-  const ObservedCommit seen{change_id, machine(leader).node->commit_history(kShard).newest(),
-                            change_id};
+  const ObservedCommit seen{
+      change_id, machine(leader).node->recovery().commit_history(kShard).newest(), change_id};
   cut_power();
   const MemoryDisk good = machine(3).disk;
   restore();
@@ -613,8 +621,8 @@ TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntries
   put_in({{3, good}});
   fleet_->run(5s);
 
-  EXPECT_NE(machine(3).node->commit_history(kShard).newest(), seen.term_span);
-  EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
+  EXPECT_NE(machine(3).node->recovery().commit_history(kShard).newest(), seen.term_span);
+  EXPECT_TRUE(machine(3).node->recovery().bears_out(kShard, seen));
 }
 
 // Only 1 and 2 had the entry, and 2 has forgotten it.
@@ -628,13 +636,13 @@ TEST_F(BackupsTest, AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry) {
   machine(2).disk = backups_.at(2);
   fleet_->heal();
 
-  machine(1).node->witness(kShard, {mistaken});
+  machine(1).node->recovery().witness(kShard, {mistaken});
   fleet_->run(5s);
 
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  machine(1).node->witness(kShard, {});
+  machine(1).node->recovery().witness(kShard, {});
   expect_the_good_disks_to_win();
-  EXPECT_TRUE(machine(2).node->bears_out(kShard, seen));
+  EXPECT_TRUE(machine(2).node->recovery().bears_out(kShard, seen));
 }
 
 TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOfLeadersSince) {
@@ -646,7 +654,7 @@ TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOf
       fleet_->start(1);
       EXPECT_TRUE(commits(1));
     }
-    return machine(1).node->bears_out(kShard, seen);
+    return machine(1).node->recovery().bears_out(kShard, seen);
   };
 
   EXPECT_TRUE(bears_it_out_after_many_term_spans());
@@ -811,7 +819,8 @@ TEST_F(BackupsTest, AHistoryHasItsOwnChangeIdsAndNoOthersHoweverManyChangesFollo
     change_ids.push_back(newest_change_id());
   }
 
-  const MembershipHistory membership_history = machine(1).node->membership_history(kShard);
+  const MembershipHistory membership_history =
+      machine(1).node->recovery().membership_history(kShard);
   for (const ChangeId change_id : change_ids) {
     EXPECT_TRUE(membership_history.has(change_id));
     EXPECT_FALSE(membership_history.has({change_id.index, change_id.random + 1}));

@@ -104,7 +104,7 @@ void Fleet::tell_placements(Machine& machine) {
   if (!machine.node) {
     return;
   }
-  machine.node->retire(retired_);
+  machine.node->recovery().retire(retired_);
   for (size_t group = 0; group < placements_.size(); ++group) {
     machine.node->place(GroupId(group), placements_[group]);
   }
@@ -114,7 +114,7 @@ void Fleet::pass_names_on() {
   const std::optional<int> leader = sure_leader(kRootGroup);
   for (Machine& machine : machines_) {
     const auto successor =
-        leader ? machines_[*leader].node->successor_of(machine.placed) : std::nullopt;
+        leader ? machines_[*leader].node->recovery().successor_of(machine.placed) : std::nullopt;
     if (!successor) {
       continue;
     }
@@ -183,7 +183,7 @@ void Fleet::recover_without(const std::vector<MasterId>& gone) {
   }
   for (const Machine& machine : machines_) {
     if (machine.node) {
-      machine.node->excuse(recovery_order);
+      machine.node->recovery().excuse(recovery_order);
     }
   }
 }
@@ -209,8 +209,8 @@ std::vector<ObservedCommit> Fleet::observed_commits() const {
   for (size_t number = 0; number < placements_.size(); ++number) {
     const auto group = static_cast<GroupId>(number);
     const Node& leader = *machines_[sure_leader(group).value()].node;
-    const ChangeId change_id = leader.membership_history(group).newest();
-    by_group.push_back({change_id, leader.commit_history(group).newest(), change_id});
+    const ChangeId change_id = leader.recovery().membership_history(group).newest();
+    by_group.push_back({change_id, leader.recovery().commit_history(group).newest(), change_id});
   }
   return by_group;
 }
@@ -218,7 +218,7 @@ std::vector<ObservedCommit> Fleet::observed_commits() const {
 void Fleet::check_in(const std::vector<ObservedCommit>& by_group) {
   for (const Machine& machine : machines_) {
     for (size_t group = 0; machine.node && group < by_group.size(); ++group) {
-      machine.node->witness(static_cast<GroupId>(group), {by_group[group]});
+      machine.node->recovery().witness(static_cast<GroupId>(group), {by_group[group]});
     }
   }
 }

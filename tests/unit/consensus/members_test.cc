@@ -222,7 +222,7 @@ TEST_F(MembersTest, AShardsVoterFollowsTheRootThoughThatHasDismissedIt) {
 }
 
 TEST_F(MembersTest, ARetiredDiskThatIsStillCalledForDoesNotSaveAFarewellAtEachBeat) {
-  machine(0).node->retire({fleet_->id_of(0)});
+  machine(0).node->recovery().retire({fleet_->id_of(0)});
   fleet_->place(kShard, {1, 2, 3, 0});
   fleet_->run(10s);
   EXPECT_LE(fleet_->status(0).counters.snapshots_saved, 5);

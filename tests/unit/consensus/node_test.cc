@@ -647,7 +647,7 @@ TEST_F(NodeTest, NoOrderGivesUpAVoterThatIsLinkedButSlowToAnswer) {
   fleet_->run(1s);
 
   for (const int master : {0, 1}) {
-    machine(master).node->excuse({.gone = {fleet_->id_of(2)}});
+    machine(master).node->recovery().excuse({.gone = {fleet_->id_of(2)}});
   }
 
   EXPECT_FALSE(commits(1, 3s));

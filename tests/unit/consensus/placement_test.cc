@@ -1,4 +1,4 @@
-#include "consensus/placement.h"
+#include "consensus/membership/placement.h"
 
 #include <gmock/gmock.h>
 

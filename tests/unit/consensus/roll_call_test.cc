@@ -63,7 +63,7 @@ class RollCallTest : public testing::Test {
     for (int master = 0; master < std::ssize(disks); ++master) {
       fleet_[master].disk = disks[master];
       fleet_.start(master);
-      fleet_[master].node->take_attendance(attendance);
+      fleet_[master].node->recovery().take_attendance(attendance);
     }
   }
 
@@ -92,13 +92,13 @@ TEST_F(RollCallTest, WaitsForMostOwners) {
   EXPECT_FALSE(elects());
   EXPECT_THAT(fleet_.status(0).awaited_owners, testing::ElementsAre("a", "b"));
 
-  on_every_node([](Node& node) { node.take_attendance({2, {"b"}}); });
+  on_every_node([](Node& node) { node.recovery().take_attendance({2, {"b"}}); });
   EXPECT_TRUE(settles());
 }
 
 TEST_F(RollCallTest, GoesOnWithoutTheOwnersThatAreExcused) {
   start_on(cut_power(), {0, {"a"}});
-  on_every_node([](Node& node) { node.excuse({.owners = {"a"}}); });
+  on_every_node([](Node& node) { node.recovery().excuse({.owners = {"a"}}); });
   EXPECT_TRUE(settles());
 }
 
@@ -120,7 +120,7 @@ TEST_F(RollCallTest, NoGroupElectsWhileOneLacksWhatAnOwnerHasSeenEvenIfThatIsExc
 
   start_on(backups, {1});
   fleet_.check_in(seen);
-  on_every_node([](Node& node) { node.excuse({.owners = {"a"}}); });
+  on_every_node([](Node& node) { node.recovery().excuse({.owners = {"a"}}); });
   ASSERT_FALSE(elects());
 
   fleet_.crash(0);
@@ -155,7 +155,7 @@ class OneGoodDiskTest : public RollCallTest {
     fleet_.crash(2);
     fleet_[2].disk = disk;
     fleet_.start(2);
-    fleet_[2].node->take_attendance({.missing = {"a"}});
+    fleet_[2].node->recovery().take_attendance({.missing = {"a"}});
   }
 
   std::vector<MemoryDisk> backups_;
@@ -174,8 +174,8 @@ TEST_F(OneGoodDiskTest, NoFloorIsLoweredWhileAnOwnerObjects) {
   start_unfound_on(backups_[2]);
   fleet_.run(3s);
   on_every_node([](Node& node) {
-    node.witness(kShard, {});
-    node.take_attendance({.missing = {"a"}});
+    node.recovery().witness(kShard, {});
+    node.recovery().take_attendance({.missing = {"a"}});
   });
   EXPECT_FALSE(fleet_.run_until([&] { return fleet_.sure_leader(kShard).has_value(); }, 5s));
 }
@@ -216,7 +216,7 @@ TEST(AfterARollCall, ABackupsUnappliedEntryNeverPassesForTheLeaders) {
   fleet[1].is_astray = fleet[2].is_astray = false;
 
   fleet.start(1);
-  fleet[1].node->take_attendance({.missing = {"a"}});
+  fleet[1].node->recovery().take_attendance({.missing = {"a"}});
   EXPECT_TRUE(settles()) << fleet.describe();
 }
 

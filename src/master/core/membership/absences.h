@@ -5,6 +5,7 @@
 #include <set>
 
 #include "consensus/groups.h"
+#include "consensus/recovery/stoppage.h"
 #include "protocol/admin.h"
 
 namespace poolkv::master {

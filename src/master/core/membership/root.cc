@@ -146,11 +146,11 @@ void Root::on_namespace_request(LinkId link, const protocol::NamespaceRequest& r
 
 void Root::on_relayed_roster_request(LinkId link, const protocol::AskRelayedRoster& request) {
   if (const FleetState::Facts& facts = context_.fleet.facts();
-      facts.version > request.known_version && !context_.groups.is_in_doubt(kRootGroup)) {
+      facts.version > request.known_version && !context_.recovery.is_in_doubt(kRootGroup)) {
     const RelayedRoster relayed_roster{
         .version = facts.version,
-        .membership_history = context_.groups.membership_history(kRootGroup),
-        .commit_history = context_.groups.commit_history(kRootGroup),
+        .membership_history = context_.recovery.membership_history(kRootGroup),
+        .commit_history = context_.recovery.commit_history(kRootGroup),
         .newest = facts.newest,
         .members = facts.members,
         .shard_map = facts.shard_map,
@@ -163,8 +163,8 @@ void Root::on_relayed_roster_request(LinkId link, const protocol::AskRelayedRost
 // A backup has the key too, so its history is judged as it would be if it came over a master's
 // link.
 bool Root::believes(const RelayedRoster& relayed_roster) const {
-  return context_.groups.believes(kRootGroup, relayed_roster.membership_history,
-                                  relayed_roster.commit_history);
+  return context_.recovery.believes(kRootGroup, relayed_roster.membership_history,
+                                    relayed_roster.commit_history);
 }
 
 void Root::on_relayed_roster(const protocol::SealedRelayedRoster& sealed) {
@@ -274,7 +274,7 @@ void Root::review_pool(const Member& member, Watch& watch, Time now) {
 // The operator says where each master is, so there is nothing to guess, and no silence to wait for.
 void Root::review_masters() {
   for (const protocol::MasterInfo& master : context_.fleet.facts().masters) {
-    if (const std::optional<MasterId> successor = context_.groups.successor_of(master.id)) {
+    if (const std::optional<MasterId> successor = context_.recovery.successor_of(master.id)) {
       leader_->proposals.add(SucceedMaster{master.id, *successor});
     }
   }
@@ -356,7 +356,7 @@ void Root::on_voter_view(const consensus::VoterView& voter_view) {
 void Root::lead(Term term, Time now) {
   const Format format = *context_.fleet.facts().format;
   leader_ = std::make_unique<Leader>(term, context_.groups, format, now);
-  leader_->term_span = context_.groups.commit_history(kRootGroup).newest();
+  leader_->term_span = context_.recovery.commit_history(kRootGroup).newest();
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.
     const Digest secret = digest_of(std::to_string(raw(term)), fresh_secret_);

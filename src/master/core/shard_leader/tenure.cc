@@ -10,7 +10,7 @@ Tenure::Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>
     : shard_(shard),
       term_(term),
       context_(context),
-      first_term_span_(context.groups.commit_history(shard).newest()),
+      first_term_span_(context.recovery.commit_history(shard).newest()),
       sure_until_(sure_until),
       first_roster_at_(roster.version == LogIndex{} ? now + with_drift(protocol::kServingLease)
                                                     : Time{}),
@@ -35,7 +35,7 @@ void Tenure::follow_roster(Time now) {
     return;
   }
   // That of a false root may claim any version, and would fence owners that hold values.
-  if (fleet.relayed_roster() == nullptr && context_.groups.is_in_doubt(kRootGroup) &&
+  if (fleet.relayed_roster() == nullptr && context_.recovery.is_in_doubt(kRootGroup) &&
       enforced(Safeguard::kDoubtFalseRoot)) {
     return;
   }

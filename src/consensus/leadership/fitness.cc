@@ -1,4 +1,4 @@
-#include "consensus/election/fitness.h"
+#include "consensus/leadership/fitness.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "consensus/placement.h"
+#include "consensus/membership/placement.h"
 
 #include "base/sabotage.h"
 #include "consensus/raft/quorum.h"
