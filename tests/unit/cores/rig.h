@@ -13,7 +13,7 @@ namespace poolkv {
 // The least working fleet around the real cores: one master whose proposals commit at once, and
 // two owners or more, with one value saved. It has no Raft, so that it starts fast enough to be
 // made anew for each input.
-class Rig : private master::Host, private consensus::Groups {
+class Rig : private master::Host, private consensus::Groups, private consensus::Recovery {
  public:
   static constexpr size_t kOwners = 2;
   static constexpr uint64_t kPoolBytes = 4 * kMiB;
@@ -133,6 +133,7 @@ class Rig : private master::Host, private consensus::Groups {
   consensus::Stoppage stoppage(Time /*now*/) const override { return {}; }
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }
+  consensus::Recovery& recovery() override { return *this; }
 
   Time now_ = kStart;
   bool is_sure_ = true;
