@@ -3,5 +3,5 @@ target_link_libraries(poolkv_bench_bare_tcp PUBLIC poolkv_bench_common poolkv_po
 
 poolkv_bench_command(remote
   SOURCES against_the_wire.cc bad_source.cc full_rate.cc long_match.cc long_prefix.cc
-          overlap.cc remote_command.cc repair_storm.cc small_behind_large.cc testbed.cc
+          overlap.cc remote_command.cc repair_storm.cc routing.cc small_behind_large.cc testbed.cc
   LIBRARIES poolkv_bench_bare_tcp)

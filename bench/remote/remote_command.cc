@@ -8,10 +8,10 @@ namespace {
 class RemoteCommand : public Command {
  public:
   void declare(Flags& flags) override {
-    flags.add_choice(
-        "--only", &only_,
-        {"all", "wire", "copies", "overlap", "crowd", "bad-source", "full-rate", "prefix", "match"},
-        "which part to run; the last three run only alone");
+    flags.add_choice("--only", &only_,
+                     {"all", "wire", "copies", "overlap", "crowd", "bad-source", "full-rate",
+                      "prefix", "match", "routing"},
+                     "which part to run; the last four run only alone");
     flags.add("--prefix-blocks", &prefix_blocks_,
               "of 3 MB each; the run takes seven times their memory");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
@@ -82,6 +82,9 @@ class RemoteCommand : public Command {
     }
     if (only_ == "match") {
       done = measure_long_match(testbed, samples_, report);
+    }
+    if (only_ == "routing") {
+      done = measure_routing(testbed, samples_, report);
     }
     if (done && runs("overlap")) {
       done = measure_overlap(testbed, samples_, report);

@@ -34,6 +34,9 @@ Result<> measure_long_prefix(Testbed& testbed, BareTcp& bare, uint32_t blocks, R
 // Matches of a million tokens' keys on an idle fleet. None has a copy on the reader's host.
 Result<> measure_long_match(Testbed& testbed, uint32_t samples, Report& report);
 
+// Locates and prefetches of short and long chains on an idle fleet, beside matches.
+Result<> measure_routing(Testbed& testbed, uint32_t samples, Report& report);
+
 // Restores into buffers beside their fetch alone and their copy alone, and streams.
 Result<> measure_overlap(Testbed& testbed, uint32_t samples, Report& report);
 

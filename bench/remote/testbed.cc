@@ -11,14 +11,6 @@ constexpr uint64_t kBytesPerSave = 32 * kMiB;
 constexpr size_t kMostVainTurns = 1000;
 constexpr auto kLongestRestore = 60s;
 
-std::vector<Key> keys_of(Blocks blocks) {
-  std::vector<Key> keys;
-  for (const Block& block : blocks) {
-    keys.emplace_back(block.key);
-  }
-  return keys;
-}
-
 Error came_back_short() {
   return {ErrorCode::kRetry, "a restore of pinned blocks came back short"};
 }
@@ -39,6 +31,14 @@ Result<std::vector<View>> read(Client& reader, Keys keys) {
 }
 
 }  // namespace
+
+std::vector<Key> keys_of(Blocks blocks) {
+  std::vector<Key> keys;
+  for (const Block& block : blocks) {
+    keys.emplace_back(block.key);
+  }
+  return keys;
+}
 
 Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t size,
                                          PutOptions options) {

@@ -19,6 +19,8 @@ struct Block {
 
 using Blocks = std::span<const Block>;
 
+std::vector<Key> keys_of(Blocks blocks);
+
 // Thread-safe.
 class Testbed {
  public:

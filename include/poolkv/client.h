@@ -57,6 +57,15 @@ class POOLKV_API Client {
   std::vector<Result<>> save(Keys keys, std::span<const ByteSpan> blocks,
                              Timeout timeout = kDefaultTimeout);
 
+  // For each owner that is not silent, how many blocks of the saved prefix it holds saved copies
+  // of. The prefix is that of a `match` that is not exact.
+  Result<BlockCounts> locate(Keys keys, Timeout timeout = kDefaultTimeout);
+  // Has the saved prefix brought to this host, and does not wait for that. Each block is kept until
+  // it is read or the timeout ends, for 30 s at most. An owner that is short of room brings less.
+  Result<> prefetch(Keys keys, Timeout timeout = kDefaultTimeout);
+  // Whether each key would be a local hit now. It takes no message, and counts as no use.
+  Result<std::vector<bool>> contains_locally(Keys keys, Timeout timeout = kDefaultTimeout);
+
   // For how long a save would stand in line now. Ask before spending anything on its blocks: it
   // takes no message, and the timeout is only for finding an owner that has restarted.
   Result<Timeout> save_wait(Timeout timeout = kDefaultTimeout);

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -75,6 +76,9 @@ struct Placement {
   bool pinned = false;
   std::vector<std::string> owners;
 };
+
+// By the owner's name.
+using BlockCounts = std::map<std::string, size_t>;
 
 struct Limits {
   size_t max_value_bytes = 0;

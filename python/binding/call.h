@@ -1,6 +1,7 @@
 // One call of the client, in three steps: made with the GIL, run without it, and settled with it.
 #pragma once
 
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 #include <poolkv/client.h>
@@ -86,8 +87,8 @@ struct ToPython {
   template <class T>
   nb::object operator()(std::vector<T> values) const {
     nb::list list;
-    for (T& value : values) {
-      list.append((*this)(std::move(value)));
+    for (auto&& value : values) {
+      list.append((*this)(T(std::move(value))));
     }
     return list;
   }

@@ -197,6 +197,19 @@ All are Refused at once if they would stand in line behind this host's other wri
             "For how many seconds a save would stand in line now. It takes no message.");
 }
 
+void bind_routing(nb::class_<Calls>& calls) {
+  calls.def("locate", &with_keys<&Client::locate>, "keys"_a, timeout_argument(),
+            "By the owner's name, how many blocks of the saved prefix it holds saved copies of.");
+  calls.def("prefetch", &with_keys<&Client::prefetch>, "keys"_a, timeout_argument(),
+            R"(Has the saved prefix brought to this host, and does not wait for that.
+
+Each block is kept until it is read or the timeout ends, for 30 s at most. An owner that is short of
+room brings less.)");
+  calls.def(
+      "contains_locally", &with_keys<&Client::contains_locally>, "keys"_a, timeout_argument(),
+      "Whether each key would be a local hit now. It takes no message, and counts as no use.");
+}
+
 void bind_batches(nb::class_<Calls>& calls) {
   calls.def("get_many", &with_keys<&Client::get_many>, "keys"_a, timeout_argument(),
             "A View, None or an Error for each key.");
@@ -237,6 +250,7 @@ void bind_calls(nb::module_& module) {
   nb::class_<Calls> calls(module, "Calls", "The operations of a Client and of a Queue.");
   bind_single_keys(calls);
   bind_chains(calls);
+  bind_routing(calls);
   bind_batches(calls);
   calls.def("limits", &limits, timeout_argument(), "The Limits of the cluster and of this owner.");
   calls.def("close", &Calls::close,

@@ -33,6 +33,7 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"incarnation", raw(owner.member.incarnation)},
           {"machine", identity.machine},
           {"zone", *identity.zone},
+          {"cache_only", *identity.is_cache_only},
           {"address", identity.address},
           {"pool_bytes", identity.pool_bytes},
           {"saved_bytes", report.saved_bytes},

@@ -180,7 +180,7 @@ void check_members(const FleetStatus& status, Problems& found) {
     if (owner.member.state == OwnerState::kSilent) {
       (owner.member.pool->is_restarting ? restarting : silent)
           .push_back(owner.member.identity.name);
-    } else if (owner.member.state == OwnerState::kLive) {
+    } else if (takes_copies(owner.member)) {
       machines.insert(owner.member.identity.machine);
     }
     if (is_present(owner) && !owner.member.pool->awaited.empty()) {

@@ -21,7 +21,7 @@ void check_owners_zones(const FleetStatus& status, Warnings& found) {
   bool has_zones = false;
   for (const protocol::Member& member : members) {
     const protocol::OwnerIdentity& identity = member.identity;
-    if (member.state != protocol::OwnerState::kLive) {
+    if (!takes_copies(member)) {
       continue;
     }
     has_zones |= !identity.zone->empty();

@@ -124,11 +124,12 @@ std::string owners(const admin::FleetStatus& status) {
     const uint64_t pool_bytes = member.identity.pool_bytes;
     const std::string oldest_lease =
         fmt::format("{} s, by pid {}", report.oldest_lease_seconds, report.oldest_lease_pid);
-    table.push_back({member.identity.name, std::string(status.state_of(member)),
-                     format_size(pool_bytes),
-                     share(report.saved_bytes + report.cached_bytes, pool_bytes),
-                     std::to_string(copies), hit_ratio(report), std::to_string(report.workers),
-                     report.oldest_lease_pid == 0 ? "-" : oldest_lease});
+    table.push_back(
+        {member.identity.name, std::string(status.state_of(member)), format_size(pool_bytes),
+         share(report.saved_bytes + report.cached_bytes, pool_bytes),
+         std::to_string(copies) + (*member.identity.is_cache_only ? " (cache only)" : ""),
+         hit_ratio(report), std::to_string(report.workers),
+         report.oldest_lease_pid == 0 ? "-" : oldest_lease});
   }
   return lay_out(with_zones(table, zones));
 }

@@ -3,7 +3,7 @@ set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc thre
             attach/loan_inbox.cc attach/guarded_mapping.cc attach/slot_buffer.cc
             copy/copier.cc copy/copy_threads.cc copy/direct_read.cc
             read/local_hit.cc read/lookup.cc read/reads.cc read/stopwatch.cc read/stream.cc
-            read/probes.cc read/shared_checksums.cc read/verifying.cc
+            read/probes.cc read/routing.cc read/shared_checksums.cc read/verifying.cc
             write/commits.cc write/filling.cc write/writable_rooms.cc write/writes.cc)
 
 add_library(poolkv_client_objects OBJECT ${sources})

@@ -78,7 +78,8 @@ struct OwnerIdentity {
   std::string address;  // Where other owners reach it.
   uint64_t pool_bytes = 0;
   uint64_t nonce = 0;  // Tells this run of the process from any other: see `nonce_of`.
-  HintSince<Format::k11, std::string> zone;  // See zones.h. It may be empty.
+  HintSince<Format::k11, std::string> zone;    // See zones.h. It may be empty.
+  HintSince<Format::k11, bool> is_cache_only;  // It holds no saved copies.
 };
 
 // The latest incarnation of one owner. All its earlier ones are fenced.
@@ -90,6 +91,16 @@ struct Member {
   LogIndex changed_at{};
   HintSince<Format::k11, KeptPool> pool;
 };
+
+// To those who place copies, an owner that holds none is one that is always draining.
+inline OwnerState state_as_holder(const Member& member) {
+  const bool is_unwilling = member.state == OwnerState::kLive && *member.identity.is_cache_only;
+  return is_unwilling ? OwnerState::kDraining : member.state;
+}
+
+inline bool takes_copies(const Member& member) {
+  return state_as_holder(member) == OwnerState::kLive;
+}
 
 struct MasterInfo {
   MasterId id{};  // The disk that has the name now.
@@ -145,7 +156,8 @@ struct Heartbeat {
 };
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
-// dead process cannot fence its successor. From that incarnation's own run, it only tells the zone.
+// dead process cannot fence its successor. From that incarnation's own run, it only tells what
+// format 10 left out.
 struct Register {
   OwnerIdentity identity;
   Incarnation replaces{};

@@ -191,6 +191,41 @@ struct Located {
   std::vector<std::string> owners;
 };
 
+// As a Read in kProbePrefix that is not exact, but answered with a PrefixLocated.
+struct LocatePrefix {
+  static constexpr Format kSince = Format::k11;
+
+  RequestId id{};
+  Time deadline;
+  std::vector<Digest> keys;
+};
+
+struct HolderCount {
+  std::string owner;
+  uint32_t blocks = 0;
+};
+
+// With those of one more block, they fit a mailbox.
+inline constexpr size_t kEnoughBytesOfHolders = 22 * kKiB;
+
+struct PrefixLocated {
+  static constexpr Format kSince = Format::k11;
+
+  RequestId id{};
+  uint32_t length = 0;
+  ReadStatus end{};  // Of the key after those, or kPresent if there is none.
+  std::vector<HolderCount> holders;
+};
+
+// Bring the saved prefix of these keys here, and keep it until it is read. Has no answer.
+struct Prefetch {
+  static constexpr Format kSince = Format::k11;
+
+  Time deadline;
+  std::vector<Digest> keys;
+  Digest after;  // Unless zero, the key before them, without which they are of no use.
+};
+
 // The bytes of a leased slot did not match their checksum. Has no answer.
 struct Damaged {
   SlotId slot{};
@@ -230,8 +265,9 @@ struct NamespaceDone {
 };
 
 using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged, Cancel,
-                                   Return, OpenNamespace, Clear>;
-using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived, NamespaceDone>;
+                                   Return, OpenNamespace, Clear, LocatePrefix, Prefetch>;
+using WorkerReply =
+    std::variant<ReadDone, Reserved, WriteDone, Located, Arrived, NamespaceDone, PrefixLocated>;
 
 // No worker may hold more than this in reservations, nor more than this in read leases.
 constexpr uint64_t worker_budget(uint64_t pool_bytes) {

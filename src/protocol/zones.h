@@ -24,7 +24,7 @@ ZoneId oversized_zone(auto&& members) {
   std::map<ZoneId, uint64_t> bytes;
   uint64_t all_bytes = 0;
   for (const Member& member : members) {
-    if (member.state == OwnerState::kLive) {
+    if (takes_copies(member)) {
       bytes[zone_of(member.identity)] += member.identity.pool_bytes;
       all_bytes += member.identity.pool_bytes;
     }

@@ -91,6 +91,20 @@ def test_the_memory_limit_counts_the_pool(api):
     assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1) * 1024}Mi"}
 
 
+def test_nodes_with_the_label_get_a_cache_only_owner_and_nothing_else(api) -> None:
+    label = "--set=owners.cacheOnly.nodeLabel=example.com/router"
+    made = yaml.safe_load_all(api.helm("template", "poolkv", built("*.tgz"), IMAGE, label))
+    pods = [each["spec"]["template"]["spec"] for each in made if each["kind"] == "DaemonSet"]
+    assert len(pods) == 3
+    for pod in pods:
+        is_cache_only = {"--cache-only", "--pool=256MiB"} <= {*pod["containers"][0]["command"]}
+        operator = "Exists" if is_cache_only else "DoesNotExist"
+        nodes = pod["affinity"]["nodeAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"]
+        assert nodes["nodeSelectorTerms"] == [
+            {"matchExpressions": [{"key": "example.com/router", "operator": operator}]}
+        ]
+
+
 @pytest.mark.parametrize("host_pid", ["true", "false"])
 def test_an_owner_is_never_process_1(api, host_pid: str) -> None:
     pod = render(api, f"--set=owners.hostPID={host_pid}")["DaemonSet"]["spec"]["template"]["spec"]

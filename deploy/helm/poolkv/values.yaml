@@ -62,6 +62,10 @@ owners:
   # Off, since Kubernetes stops all of those at once, which refuses puts and evicts values. Turn it
   # on for an upgrade that is their remedy. See journal/bug-57-all-owners-stop-at-once.md.
   replaceUnready: false
+  # For nodes that only route. Their owners hold no saved copies, and need only a small pool.
+  cacheOnly:
+    nodeLabel: ""  # The key of the label that those nodes have, such as example.com/router.
+    pool: 256Mi
   nodeSelector: {}
   tolerations:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}

@@ -103,6 +103,7 @@ function showDetail(status) {
       `${owner.name} at ${owner.address}: ${owner.state}, incarnation ${owner.incarnation}, ` +
       `${size(owner.saved_bytes)} saved and ${size(owner.cached_bytes)} cached of ` +
       `${size(owner.pool_bytes)}, ${count(owner.copies)} copies, ${owner.workers} workers` +
+      (owner.cache_only ? ", cache only" : "") +
       (isUnleased(owner) ? `, no serving lease on ${owner.unleased_shards.length} shards` : "");
   }
 }

@@ -104,7 +104,7 @@ void Channel::leave_unread(RequestId id) {
   periodic_tasks_->signal();
 }
 
-std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, Deadline& deadline) {
+bool Channel::tell(const WorkerRequest& request, Deadline& deadline) {
   const Bytes message = encode(request, format_);
   bool sent = try_send(message);
   if (!sent) {
@@ -113,7 +113,11 @@ std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, De
       return sent || closed_;
     });
   }
-  if (!sent) {
+  return sent;
+}
+
+std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, Deadline& deadline) {
+  if (!tell(request, deadline)) {
     give_back(pool::mailbox_of(id));
     return std::nullopt;
   }

@@ -77,6 +77,9 @@ class Channel {
     return call ? call->wait<Reply>(deadline) : std::nullopt;
   }
 
+  // For a request that has no answer. False if the owner never saw it.
+  bool tell(const protocol::WorkerRequest& request, Deadline& deadline);
+
   // While true, a thread should not start a call when it has another in flight: if all did, none
   // would get a mailbox.
   bool is_crowded() const { return mailboxes_in_use_ > pool::kMailboxes / 2; }

@@ -5,10 +5,6 @@
 namespace poolkv::client {
 namespace {
 
-// Enough to cover a round trip, and within what an owner has under way for all its workers. Those
-// behind the end of a prefix are asked for in vain, but spare the save that follows its lookups.
-constexpr size_t kBatchesUnderWay = 6;
-
 struct ProbedBatch {
   Keys keys;
   std::vector<Finding> findings = open_findings(keys);

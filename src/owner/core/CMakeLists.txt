@@ -27,8 +27,10 @@ add_library(poolkv_owner_core STATIC
   peers/prober.cc
   read/attempts.cc
   read/fetcher.cc
+  read/holder_counts.cc
   read/lender.cc
   read/loan_plan.cc
+  read/prefetches.cc
   read/reader_cap.cc
   read/reads.cc
   read/recent_keys.cc

@@ -4,6 +4,7 @@
 #include "owner/core/copies/evictor.h"
 #include "owner/core/copies/inheritance.h"
 #include "owner/core/peers/prober.h"
+#include "owner/core/read/prefetches.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
 #include "owner/core/reclaim/reclaimer.h"
@@ -77,6 +78,7 @@ class Owner {
   protocol::OwnerReport report(Time now) const;
   const FleetSelector& fleet_selector() const { return links_.fleet_selector(); }
   const DirectCounts& direct_counts() const { return context_.direct_counts; }
+  const Prefetches& prefetches() const { return prefetches_; }
   const Copies& copies() const { return copies_; }
   const Fleet& fleet() const { return fleet_; }
 
@@ -114,6 +116,7 @@ class Owner {
   Sender sender_{context_, copies_, lookups_, lost_copy_reports_};
   Lender lender_{context_, fleet_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, revalidator_};
+  Prefetches prefetches_{context_, copies_, lookups_, fetcher_};
   ExistingValues existing_{context_, copies_, lookups_, verifier_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_,   copies_, allocations_,

@@ -126,6 +126,8 @@ void Daemon::collect(service::Metrics& metrics) {
   const protocol::OwnerReport report = core_.report(Clock::now());
   PullCounts pulls = pulls_;
   const DirectCounts direct = core_.direct_counts();
+  const uint64_t prefetched_bytes = core_.prefetches().fetched_bytes();
+  const uint64_t unread_bytes = core_.prefetches().held_bytes();
   const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.fleet_selector().foreign_links().size();
   const protocol::Member* self = core_.fleet().find(report.incarnation);
@@ -136,6 +138,10 @@ void Daemon::collect(service::Metrics& metrics) {
                 foreign_masters);
   metrics.gauge("owner_pool_kept", "1 while a keeper holds the pool, and the masters know it.",
                 is_pool_kept_ && is_pool_known ? 1 : 0);
+  metrics.counter("owner_prefetched_bytes_total", "Bytes that prefetches have brought here.",
+                  prefetched_bytes);
+  metrics.gauge("owner_prefetch_held_bytes", "Room kept for prefetched blocks until they are read.",
+                unread_bytes);
   add_metrics(pool_, metrics);
   pulls.at(raw(transfer::PullResult::kCorrupt)) += direct.corrupt;  // An alert watches this.
   add_metrics(pulls, metrics);

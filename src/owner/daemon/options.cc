@@ -25,6 +25,8 @@ void add_flags(service::Flags& flags, Options& options) {
   service::add_daemon_flags(flags, options.daemon);
   flags.add("--socket", options.socket, "the path of the workers' Unix socket").required();
   flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
+  flags.add("--cache-only", options.cache_only,
+            "hold no saved copies, as on a host that only routes");
   flags.add("--keeper", options.keeper,
             "poolkv-keeper's socket, if not --socket with .keeper added");
   flags.add("--fresh", options.fresh, "drop the pool that the keeper holds, with all its values");
@@ -71,7 +73,8 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
                                  .machine = options.machine,
                                  .address = resolved->text(),
                                  .pool_bytes = options.pool_bytes,
-                                 .zone = options.daemon.zone};
+                                 .zone = options.daemon.zone,
+                                 .is_cache_only = options.cache_only};
 }
 
 std::string keeper_socket(const Options& options) {

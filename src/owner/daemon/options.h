@@ -15,6 +15,10 @@ struct Options {
   std::string socket;
   std::string socket_group;
   uint64_t pool_bytes = 0;
+  // Holds no saved copies, so that its host can come and go without any repair; there is no other
+  // gain to measure. Off, since its pool then adds nothing to the fleet's room. Turn it on for a
+  // host that only routes. See journal/routers.md.
+  bool cache_only = false;
   std::string keeper;
   bool fresh = false;
   // Lets a pod be replaced without moving its pool, where SIGTERM is the only signal. Off, since a

@@ -132,10 +132,18 @@ void EveryCall::record_put(const Batch& keys, std::span<const Bytes> values, Put
 
 void EveryCall::step() {
   if (turns_.empty()) {
-    turns_ = {&EveryCall::one_key, &EveryCall::look_up, &EveryCall::view,
-              &EveryCall::write,   &EveryCall::slots,   &EveryCall::delete_and_save,
-              &EveryCall::gather,  &EveryCall::scatter, &EveryCall::scatter,
-              &EveryCall::fork,    &EveryCall::stream};
+    turns_ = {&EveryCall::one_key,
+              &EveryCall::look_up,
+              &EveryCall::route,
+              &EveryCall::view,
+              &EveryCall::write,
+              &EveryCall::slots,
+              &EveryCall::delete_and_save,
+              &EveryCall::gather,
+              &EveryCall::scatter,
+              &EveryCall::scatter,
+              &EveryCall::fork,
+              &EveryCall::stream};
     std::ranges::shuffle(turns_, random_);
   }
   const std::vector<Buffers> earlier = std::exchange(reused_, {});
@@ -244,6 +252,37 @@ void EveryCall::look_up() {
       "get", keys, {}, [&](Timeout left) { return client_.match(keys, left, how); }, prefix);
   record(
       "get", keys, {}, [&](Timeout left) { return client_.contains_many(keys, left, how); }, each);
+}
+
+// What a prefetch has brought is judged by the reads that find it.
+void EveryCall::route() {
+  const Batch keys = batch();
+  // The prefix is at least as long as any owner's part of it.
+  const auto prefix = [&](const Result<poolkv::BlockCounts>& counts) {
+    if (!counts) {
+      return Words(keys.size(), word_for(counts.error()));
+    }
+    size_t longest = 0;
+    for (const auto& [owner, blocks] : *counts) {
+      longest = std::max(longest, blocks);
+    }
+    log_.expect(longest <= keys.size(), "errors", "an owner holds more blocks than there are");
+    return Words(longest, "present");
+  };
+  const auto each = [&](const Result<std::vector<bool>>& found) {
+    Words words;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      words.push_back(!found ? word_for(found.error()) : (*found)[index] ? "present" : "retry");
+    }
+    return words;
+  };
+  std::ignore = record(
+      "get", keys, {}, [&](Timeout left) { return client_.locate(keys, left); }, prefix);
+  const Result<> sent = make([&](Timeout left) { return client_.prefetch(keys, left); });
+  log_.expect(sent || sent.error().code == poolkv::ErrorCode::kRetry, "errors",
+              "a prefetch failed, and not with a retry");
+  std::ignore = record(
+      "get", keys, {}, [&](Timeout left) { return client_.contains_locally(keys, left); }, each);
 }
 
 void EveryCall::view() {

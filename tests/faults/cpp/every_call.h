@@ -36,6 +36,7 @@ class EveryCall {
 
   void one_key();
   void look_up();
+  void route();
   void view();
   void stream();
   void write();

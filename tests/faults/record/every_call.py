@@ -50,7 +50,7 @@ class EveryCall(Resizer):
         """Each step in each way, before any comes again."""
         if not self._turns:
             steps = [self.one_key, self.look_up, self.view, self.write, self.delete, self.slots]
-            steps += [self.gather, self.scatter, self.scatter, self.stream]
+            steps += [self.gather, self.scatter, self.scatter, self.stream, self.route]
             self._turns = [(caller, step) for caller in self._callers for step in steps]
             self._turns += [(self._client, self.outlive), (self._client, self.fork)]
             self.random.shuffle(self._turns)
@@ -83,6 +83,15 @@ class EveryCall(Resizer):
     def look_up(self):
         self.store.match(self.batch(), exact=self.chance(0.5))
         self.store.contains(self.batch(), exact=self.chance(0.5))
+
+    def route(self):
+        """What a prefetch has brought is judged by the reads that find it."""
+        keys = self.batch()
+        self.store.locate(keys)
+        with contextlib.suppress(poolkv.Retry):
+            self.store.client.prefetch(keys, timeout=self.store.timeout)
+        self.store.contains_locally(keys)
+        self.check_views(keys, self.store.restore(keys))
 
     def view(self):
         for read in (self.store.get, self.store.restore):

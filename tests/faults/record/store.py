@@ -232,6 +232,22 @@ class RecordedStore:
         results = self._call("get", keys, send, presence if exact else mere_presence)
         return [word for word, _ in results]
 
+    def locate(self, keys: list[str]) -> None:
+        """The prefix is at least as long as any owner's part of it."""
+
+        def send():
+            counts = self.client.locate(keys, timeout=self.timeout).values()
+            assert all(0 < count <= len(keys) for count in counts), f"of {len(keys)}: {counts}"
+            return [True] * max(counts, default=0)
+
+        self._call("get", keys, send, presence)
+
+    def contains_locally(self, keys: list[str]) -> None:
+        def send():
+            return self.client.contains_locally(keys, timeout=self.timeout)
+
+        self._call("get", keys, send, mere_presence)
+
     def where(self, key: str) -> None:
         def send():
             return [self.client.where(key, timeout=self.timeout) is not None]

@@ -194,6 +194,10 @@ void LoneOwner::handle(WorkerId worker, const Erase& erase) {
                   WriteDone{erase.id, std::vector(erase.keys.size(), WriteOutcome::kApplied)});
 }
 
+void LoneOwner::handle(WorkerId worker, const LocatePrefix& locate) {
+  gateway_->reply(worker, PrefixLocated{.id = locate.id, .end = ReadStatus::kNoQuorum});
+}
+
 void LoneOwner::handle(WorkerId worker, const Locate& locate) {
   gateway_->reply(worker, Located{locate.id, ReadStatus::kNoQuorum});
 }

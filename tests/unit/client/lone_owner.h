@@ -61,6 +61,8 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId /*worker*/, const protocol::Return& /*links*/) {}        // It lends none.
   void handle(WorkerId /*worker*/, const protocol::OpenNamespace& /*open*/) {}  // It has no root.
   void handle(WorkerId /*worker*/, const protocol::Clear& /*clear*/) {}
+  void handle(WorkerId worker, const protocol::LocatePrefix& locate);
+  void handle(WorkerId /*worker*/, const protocol::Prefetch& /*prefetch*/) {}  // All is here.
   void handle(WorkerId /*worker*/, const protocol::Damaged& /*damaged*/) {}
   void handle(WorkerId /*worker*/, const protocol::Cancel& /*cancel*/) {}  // It answers at once.
 

@@ -6,7 +6,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
   audits_test.cc chain_probes_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   cores_test.cc
-  credit_test.cc backlog_test.cc repairs_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
+  credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)

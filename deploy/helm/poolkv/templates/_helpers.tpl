@@ -32,9 +32,13 @@ app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
 {{/* Beside the pool come its page tables, the index, the owner's records and its sockets' buffers. */}}
+{{- define "poolkv.usualLimitMiB" -}}
+{{ add . (div . 16) 1024 }}
+{{- end }}
+
 {{- define "poolkv.ownerLimitMiB" -}}
 {{- $pool := include "poolkv.poolMiB" . -}}
-{{- $limit := add $pool (div $pool 16) 1024 -}}
+{{- $limit := int64 (include "poolkv.usualLimitMiB" $pool) -}}
 {{- with .Values.owners.memoryLimit -}}
 {{- $limit = int64 (include "poolkv.mebibytes" (list "owners.memoryLimit" .)) -}}
 {{- /* With less, an owner would refuse to start (src/pool/overhead.h). */ -}}
@@ -44,6 +48,18 @@ app.kubernetes.io/component: {{ last . }}
 {{- end -}}
 {{- end -}}
 {{ $limit }}
+{{- end }}
+
+{{/* Each node has an owner of one kind. */}}
+{{- define "poolkv.ownersNodes" -}}
+{{- with (.Values.owners.cacheOnly).nodeLabel -}}
+affinity:
+  nodeAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      nodeSelectorTerms:
+        - matchExpressions:
+            - {key: {{ quote . }}, operator: {{ if $.isCacheOnly }}Exists{{ else }}DoesNotExist{{ end }}}
+{{- end -}}
 {{- end }}
 
 {{- define "poolkv.image" -}}

@@ -18,6 +18,7 @@ spec:
       labels: {{- $selector | nindent 8 }}
     spec:
       {{- include "poolkv.pod" (list . $owners) | nindent 6 }}
+      {{- include "poolkv.ownersNodes" . | nindent 6 }}
       shareProcessNamespace: true
       terminationGracePeriodSeconds: 610
       initContainers: {{- include "poolkv.takeSocketFolder" . | nindent 8 }}

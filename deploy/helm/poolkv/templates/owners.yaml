@@ -1,11 +1,17 @@
-{{- if not .Values.founding }}
+{{- define "poolkv.owners" }}
 {{- $owners := .Values.owners }}
 {{- $selector := include "poolkv.selector" (list . "owner") }}
+{{- $pool := include "poolkv.poolMiB" . }}
 {{- $memory := printf "%sMi" (include "poolkv.ownerLimitMiB" .) }}
+{{- if .isCacheOnly }}
+{{- $selector = include "poolkv.selector" (list . "cache-only-owner") }}
+{{- $pool = include "poolkv.mebibytes" (list "owners.cacheOnly.pool" $owners.cacheOnly.pool) }}
+{{- $memory = printf "%sMi" (include "poolkv.usualLimitMiB" $pool) }}
+{{- end }}
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
-  name: {{ .Release.Name }}-owner
+  name: {{ .Release.Name }}{{ if .isCacheOnly }}-cache-only{{ end }}-owner
   labels: {{- $selector | nindent 4 }}
 spec:
   # The old owner must be gone first: its successor needs its name, its socket and its memory.
@@ -21,6 +27,7 @@ spec:
       labels: {{- $selector | nindent 8 }}
     spec:
       {{- include "poolkv.pod" (list . $owners) | nindent 6 }}
+      {{- include "poolkv.ownersNodes" . | nindent 6 }}
       hostPID: {{ $owners.hostPID }}
       # As process 1 it would miss a SIGTERM in its first moments, and stall an upgrade for good.
       shareProcessNamespace: {{ not $owners.hostPID }}
@@ -41,9 +48,11 @@ spec:
             - --credentials=/etc/poolkv/owner
             - --socket=$(POOLKV_SOCKET)
             - --socket-group=poolkv
-            - --pool={{ include "poolkv.poolMiB" . }}MiB
+            - --pool={{ $pool }}MiB
             - --drain-timeout={{ $owners.drainSeconds }}s
-            {{- if $owners.keepPools }}
+            {{- if .isCacheOnly }}
+            - --cache-only
+            {{- else if $owners.keepPools }}
             # If the node shuts down or leaves, its keeper's pod goes too, and the owner drains.
             - --restart-at-sigterm=5s
             {{- end }}
@@ -74,6 +83,16 @@ spec:
           hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}
         - name: credentials
           secret: {secretName: {{ quote .Values.credentials.owner }}, defaultMode: 288}  # 0440
+{{- end }}
+
+{{- if not .Values.founding }}
+{{- $owners := .Values.owners }}
+{{- $selector := include "poolkv.selector" (list . "owner") }}
+{{- include "poolkv.owners" . }}
+{{- if ($owners.cacheOnly).nodeLabel }}
+---
+{{- include "poolkv.owners" (merge (dict "isCacheOnly" true) .) }}
+{{- end }}
 {{- if hasPrefix "system-" $owners.priorityClassName }}
 ---
 # Some clusters admit that class only in a namespace that has a quota for it.

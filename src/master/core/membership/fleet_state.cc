@@ -25,7 +25,7 @@ Roster roster_of(const auto& root) {
   roster.oversized_zone = protocol::oversized_zone(root.members);
   for (const Member& member : root.members) {
     if (member.state != OwnerState::kRemoved) {
-      roster.entries.push_back({member.incarnation, member.state,
+      roster.entries.push_back({member.incarnation, state_as_holder(member),
                                 crc32c(as_bytes(member.identity.machine)), zone_of(member.identity),
                                 pool_in_roster(member)});
       for (const Incarnation predecessor : member.pool->awaited) {
@@ -163,8 +163,9 @@ void FleetState::carry_out(const protocol::Register& request, RootEffect& effect
     return;
   }
   if (member != nullptr && member->identity.nonce == request.identity.nonce &&
-      !request.identity.zone->empty()) {
+      (!request.identity.zone->empty() || *request.identity.is_cache_only)) {
     member->identity.zone = request.identity.zone;
+    member->identity.is_cache_only = request.identity.is_cache_only;
     member->changed_at = facts_.version;
     return;
   }

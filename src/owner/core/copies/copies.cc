@@ -278,6 +278,7 @@ void Copies::collect_hits() {
     if (const Hold copy = at(slot); copy && copy->published) {
       ++context_.counters.local_hits;
       note_read(*copy, true);
+      copy->is_awaited = false;
     }
   }
 }

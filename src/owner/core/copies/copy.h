@@ -47,6 +47,7 @@ struct Copy {
   std::optional<protocol::ChainPosition> position;  // Known if it came with its put.
   bool was_sifted = false;  // Its reservation has looked for an existing value.
   Time quiet_until;         // Its holders have recently been told of a read.
+  bool is_awaited = false;  // It was prefetched, and no worker has read it since.
 
   // Of its latest fetch: when it got its room, and how long it has waited for links since.
   Time fetch_had_room;

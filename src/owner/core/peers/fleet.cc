@@ -113,6 +113,11 @@ bool Fleet::is_live(Incarnation owner) const {
   return member != nullptr && member->state == OwnerState::kLive;
 }
 
+bool Fleet::takes_copies(Incarnation owner) const {
+  const Member* member = find(owner);
+  return member != nullptr && protocol::takes_copies(*member);
+}
+
 bool Fleet::is_present(Incarnation owner) const {
   const Member* member = find(owner);
   return member != nullptr && member->state != OwnerState::kSilent;
@@ -189,7 +194,7 @@ void Fleet::list_live_owners() {
   live_owners_.clear();
   std::set<std::string_view> machines;
   for (const auto& [incarnation, member] : members_) {
-    if (member.state != OwnerState::kLive) {
+    if (!protocol::takes_copies(member)) {
       continue;
     }
     live_owners_.push_back(incarnation);
@@ -214,7 +219,9 @@ void Fleet::check_own_place() {
     fenced_ = !is_this_run;
     if (fenced_) {
       context_.host.on_fenced();
-    } else if (member->identity.zone != context_.identity.zone && context_.format >= Format::k11) {
+    } else if (context_.format >= Format::k11 &&
+               (member->identity.zone != context_.identity.zone ||
+                member->identity.is_cache_only != context_.identity.is_cache_only)) {
       // It has registered before the upgrade was finished.
       links_.send_to_root(protocol::Register{context_.identity, latest});
     }

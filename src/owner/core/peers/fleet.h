@@ -32,6 +32,7 @@ class Fleet {
 
   void leave() { leaving_ = true; }
   bool is_leaving() const;
+  bool refuses_copies() const { return *context_.identity.is_cache_only || is_leaving(); }
   // It gives up its leases, and heeds no master any more, unless it is told to leave after all.
   void resign();
 
@@ -50,10 +51,12 @@ class Fleet {
   // Whether this owner knows of every fence that holds in the key's shard.
   bool knows_every_fence(const Digest& key) const;
   bool is_live(Incarnation owner) const;
+  bool takes_copies(Incarnation owner) const;
   // Whether it is live or draining.
   bool is_present(Incarnation owner) const;
   // Whether each is known to be silent or fenced.
   bool are_all_away(const protocol::Holders& holders) const;
+  // These count only owners that take copies.
   size_t live_machines() const { return live_machines_; }
   protocol::ZoneId oversized_zone() const { return oversized_zone_; }
   // In order of incarnation.

@@ -1,6 +1,7 @@
 #include "owner/core/read/reads.h"
 
 #include "owner/core/read/fetch_times.h"
+#include "owner/core/read/holder_counts.h"
 #include "owner/core/read/urgency.h"
 
 namespace poolkv::owner {
@@ -49,10 +50,11 @@ OnlyFrom named_in(const protocol::Found& found) {
 
 }  // namespace
 
-void Reads::start(WorkerId worker, const protocol::Read& request) {
+void Reads::start(WorkerId worker, const protocol::Read& request, bool wants_holders) {
   const uint64_t id = ++last_id_;
   Read& read = reads_[id];
   read.worker = worker;
+  read.wants_holders = wants_holders;
   read.began = context_.now;
   read.request = request;
   read.request.budget_bytes =
@@ -143,6 +145,15 @@ void Reads::locate(WorkerId worker, const protocol::Locate& request) {
     reply(located);
   };
   lookups_.ask({request.key}, request.deadline, report, {.asker = deadline});
+}
+
+void Reads::locate(WorkerId worker, const protocol::LocatePrefix& request) {
+  const protocol::Read probe{.id = request.id,
+                             .deadline = request.deadline,
+                             .mode = protocol::ReadMode::kProbePrefix,
+                             .keys = request.keys,
+                             .is_exact = false};
+  start(worker, probe, /*wants_holders=*/true);
 }
 
 void Reads::on_worker_gone(WorkerId worker) {
@@ -288,7 +299,9 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
     }
-    if (item.status == ReadStatus::kPresent && !answer.copy) {
+    if (answer.found != nullptr && read->wants_holders) {
+      item.where = {answer.found->record.value, answer.found->record.holders};
+    } else if (item.status == ReadStatus::kPresent && !answer.copy) {
       recent_.keep_hint(answer.found->record, context_.now);
     }
   } else if (item.may_go_direct && !is_here_or_coming(answer)) {
@@ -482,6 +495,10 @@ void Reads::finish(uint64_t id) {
   const auto entry = reads_.extract(id);
   const Read& read = entry.mapped();
   line_.leave(read.worker, id);
+  if (read.wants_holders) {
+    context_.host.reply(read.worker, holders_of(read));
+    return;
+  }
   protocol::ReadDone done{.id = read.request.id, .times = times_of(read), .answered = context_.now};
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
@@ -494,6 +511,21 @@ void Reads::finish(uint64_t id) {
   done.results.resize(read.request.keys.size(),
                       {had_its_turn ? ReadStatus::kSkipped : ReadStatus::kOverloaded});
   context_.host.reply(read.worker, done);
+}
+
+protocol::PrefixLocated Reads::holders_of(const Read& read) const {
+  std::vector<protocol::Holders> prefix;
+  ReadStatus end = read.items.empty() ? ReadStatus::kOverloaded : ReadStatus::kPresent;
+  for (const Item& item : read.items) {
+    if (!item.where) {
+      end = item.status;
+      break;
+    }
+    prefix.push_back(item.where->holders);
+  }
+  protocol::PrefixLocated located = count_holders(fleet_, prefix, end);
+  located.id = read.request.id;
+  return located;
 }
 
 // By the block that the read has waited for longest.
@@ -523,6 +555,7 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   }
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
   copies_.note_read(*item.copy, !item.asked);
+  item.copy->is_awaited = false;
   context_.shared_index.lend(worker, item.copy->slot);
   return {item.status, item.copy->slot, *item.copy->extent, item.copy->value.checksum};
 }

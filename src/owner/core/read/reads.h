@@ -23,8 +23,9 @@ class Reads {
         lender_(lender),
         revalidator_(revalidator) {}
 
-  void start(WorkerId worker, const protocol::Read& request);
+  void start(WorkerId worker, const protocol::Read& request, bool wants_holders = false);
   void locate(WorkerId worker, const protocol::Locate& request);
+  void locate(WorkerId worker, const protocol::LocatePrefix& request);
   void on_worker_gone(WorkerId worker);
   // Begins as many of the reads in line as there is room for.
   void take_on_more();
@@ -68,6 +69,7 @@ class Reads {
     std::vector<Item> items;         // Empty while it stands in line.
     std::shared_ptr<void> lifetime;  // Its lookups are wanted while this lasts.
     uint64_t charged_bytes = 0;
+    bool wants_holders = false;
     bool changed = false;
     Alarms::Handle deadline;
     std::optional<Time> lend_by;  // Until then a loan waits for the other lookups.
@@ -110,6 +112,7 @@ class Reads {
   static bool put_off_waiting_keys(Read& read);
   static void let_go(Read& read, std::span<Item> items, protocol::ReadStatus status);
   void finish(uint64_t id);
+  protocol::PrefixLocated holders_of(const Read& read) const;
   protocol::ReadTimes times_of(const Read& read) const;
   protocol::ReadResult hand_over(WorkerId worker, const Item& item);
 

@@ -77,7 +77,7 @@ void Repairs::rest_until(Time time) {
 
 // A drain has a deadline.
 bool Repairs::is_drain(const protocol::Repair& repair) const {
-  return !repair.is_missing && !fleet_.is_live(repair.replaces);
+  return !repair.is_missing && !fleet_.takes_copies(repair.replaces);
 }
 
 void Repairs::on_fetched(uint64_t charge) {
@@ -91,8 +91,8 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
   // And an owner that is leaving could take the place of a last copy just as it goes.
-  if (lost_copy_reports_.is_under_way(value.id) || fleet_.is_leaving() || must_keep_room(repair) ||
-      would_be_crowded(repair)) {
+  if (lost_copy_reports_.is_under_way(value.id) || fleet_.refuses_copies() ||
+      must_keep_room(repair) || would_be_crowded(repair)) {
     decline(value.key);
     return;
   }
@@ -109,7 +109,7 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   fetching_bytes_ += charge_of(value);
   const auto go_on = [this, copy, replaces = repair.replaces] {
     on_fetched(charge_of(copy->value));
-    if (copy->whole && !copy->ended && !fleet_.is_leaving()) {
+    if (copy->whole && !copy->ended && !fleet_.refuses_copies()) {
       adopt(copy, replaces);
     } else {
       decline(copy->value.key);

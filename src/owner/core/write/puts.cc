@@ -295,7 +295,7 @@ unsigned Puts::drawback(const Put& put, Incarnation owner) const {
 }
 
 bool Puts::hold_locally(Put& put) {
-  if (fleet_.is_leaving() || !can_hold(put, context_.self)) {
+  if (fleet_.refuses_copies() || !can_hold(put, context_.self)) {
     return false;
   }
   put.targets.push_back(
@@ -313,7 +313,7 @@ bool Puts::ask_another(Put& put) {
   };
   const auto drawback_of = [&](Incarnation owner) { return drawback(put, owner); };
   const auto chosen = placer_.choose(fleet_.live_owners(), allowed, drawback_of);
-  if (!chosen || (!fleet_.is_leaving() && can_hold(put, context_.self) &&
+  if (!chosen || (!fleet_.refuses_copies() && can_hold(put, context_.self) &&
                   drawback_of(context_.self) < drawback_of(*chosen))) {
     return false;
   }

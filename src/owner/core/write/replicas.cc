@@ -33,7 +33,7 @@ void Replicas::on_store(const protocol::Store& store) {
     }
     return;
   }
-  const bool can_take = !fleet_.is_leaving() && !waiting_.contains(id) && !is_deaf_to(store) &&
+  const bool can_take = !fleet_.refuses_copies() && !waiting_.contains(id) && !is_deaf_to(store) &&
                         store.value.size <= context_.settings.max_value_bytes;
   const Hold copy = can_take ? copies_.find_or_add(store.value) : Hold{};
   if (!copy) {
