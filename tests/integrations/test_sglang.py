@@ -12,8 +12,10 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
+import msgspec
 import pytest
 import torch
+from sglang.srt.disaggregation.kv_events import BlockStored
 from sglang.srt.environ import envs
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
 from sglang.srt.managers.cache_controller import HiCacheController
@@ -28,17 +30,24 @@ from sglang.srt.managers.scheduler import Scheduler
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import TokenToKVPoolAllocator
 from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
-from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolName, PoolTransfer
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorageExtraInfo,
+    PoolHitPolicy,
+    PoolName,
+    PoolTransfer,
+)
 from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
+from sglang.srt.mem_cache.storage_events import StorageEventReducer, page_rows
 from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context, get_parallel
 from transformers import LlamaConfig
 
 from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import PATIENCE, ROOT, running, wait_until
+from poolkv.integrations._cache import Deadline
 from poolkv.integrations._digest import Weights
 from poolkv.integrations.sglang import PoolKVStorage
 from poolkv.integrations.sglang import weights as sglang_weights
@@ -204,10 +213,13 @@ def with_arguments(**arguments):
 def rank(key):
     """The ranks of one test share a process, and so the weights of the last to start."""
 
-    def start(owner, settings=PATIENT, model=(), **options):
+    def start(owner, settings=PATIENT, model=(), at_launch=False, **options):
         sglang_weights.watcher.is_wanted = True  # A real scheduler makes its backend as it starts.
         scheduler = Scheduler(**{"weights": key, **dict(model)})
-        started = Rank(documented_config("sglang", owner.socket, **settings), **options)
+        with mock.patch.object(
+            sglang_weights.watcher, "scheduler", None if at_launch else scheduler
+        ):
+            started = Rank(documented_config("sglang", owner.socket, **settings), **options)
         started.scheduler = scheduler
         stack.callback(started.controller.detach_storage_backend)
         return started
@@ -584,3 +596,41 @@ def test_a_store_that_is_down_is_a_miss(start_cluster, rank):
     started_during = rank(owner, HASTY)
     assert started_during.back_up() == started_during.prefetch() == []
     assert started_before.controller.dead_storage_workers() == []
+
+
+def test_a_page_is_published_while_this_hosts_pool_has_it_from_every_rank(cluster, rank):
+    with with_arguments(kv_events_config='{"publisher": "zmq"}'):
+        assert not rank(cluster.owners[0]).backend.publishes_kv_events, "SGLang would refuse it"
+        ranks = [rank(cluster.owners[0], tp_rank=each, at_launch=True) for each in (0, 1)]
+    first, second = (each.backend for each in ranks)
+    assert first.publishes_kv_events
+    pages = {
+        "a": BlockStored([1], None, [7], PAGE, None),
+        "b": BlockStored([2], 1, [8], PAGE, None),
+    }
+    reducer, picture = StorageEventReducer(first.kv_event_shard_count), {}
+
+    def wait_for(*keys):
+        def agrees():
+            rows = {second.kv_event_shard: page_rows(second.take_kv_events())}
+            own = first.take_kv_events() if first.pending_kv_events() else []
+            for event in reducer.update(rows, local_shard=first.kv_event_shard, local_events=own):
+                picture[event.block_hashes[0]] = isinstance(event, BlockStored) and event
+            expected = [msgspec.structs.replace(pages[key], medium="EXTERNAL") for key in keys]
+            return [*filter(None, map(picture.get, (1, 2)))] == expected
+
+        wait_until(agrees, f"a router knows of {keys}")
+
+    described = HiCacheStorageExtraInfo(extra_info={"kv_event_metadata": pages})
+    for server, keys in zip(ranks, (["a", "b"], ["a"]), strict=True):
+        assert all(
+            server.backend.batch_set_v1(keys, server.pool.alloc(len(keys) * PAGE), described)
+        )
+    wait_for("a")
+    assert all(second.batch_set_v1(["b"], ranks[1].pool.alloc(PAGE), described))
+    wait_for("a", "b")
+    picture.clear()
+    ranks[1].scheduler.flush_cache()
+    wait_for("a", "b")
+    assert all(second._cache.delete(second._names(["b"]), Deadline(PATIENCE)))
+    wait_for("a")

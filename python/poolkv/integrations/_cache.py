@@ -7,6 +7,7 @@ import json
 import logging
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any, TypeVar
@@ -153,6 +154,13 @@ class BlockCache:
             return [each is True for each in found]
 
         return self._ask("lookup", look_up, deadline, [False] * len(names))
+
+    def contains_locally(self, names: Sequence[Name]) -> list[bool]:
+        """Whether this host's pool has each. Never waits."""
+        with suppress(poolkv.Error):
+            if client := self._client:
+                return client.contains_locally(self._keys(names), timeout=0)
+        return [False] * len(names)
 
     def load(
         self, names: Sequence[Name], blocks: Sequence[Block], deadline: Deadline

@@ -1,12 +1,10 @@
 """Two vLLM servers on two owners, beside one without poolkv."""
 
-import re
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import pytest
-from vllm.utils.hashing import sha256
-from vllm.v1.core import kv_cache_utils
+from vllm_keys import keys_of
 
 from engines import PATIENT
 from harness import PATIENCE, read, wait_until
@@ -41,16 +39,6 @@ def fleet(cluster, tmp_path_factory):
     first, second = (lora + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
     with serving(write_model(folder / "model"), lora, first, second) as servers:
         yield Fleet(*servers)
-
-
-def keys_of(server, tokens):
-    """Of each chunk, which is two of vLLM's blocks."""
-    prefix = re.search(r"poolkv's keys begin with (\S+)", server.log())[1].encode()
-    kv_cache_utils.init_none_hash(sha256)
-    hashes = [None]
-    for end in range(128, len(tokens) + 1, 128):
-        hashes.append(kv_cache_utils.hash_block_tokens(sha256, hashes[-1], tokens[end - 128 : end]))
-    return [b"\0%b/%b/0/0.0/0" % (prefix, each) for each in hashes[2::2]]
 
 
 def test_a_server_on_another_owner_has_the_prefix_and_gives_the_same_tokens(fleet):

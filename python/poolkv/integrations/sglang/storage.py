@@ -23,6 +23,7 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKOnlyPoolHost, MHATokenToKVPoolHost
 
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
+from poolkv.integrations.sglang.events import PageEvents, are_wanted
 from poolkv.integrations.sglang.weights import watcher
 
 _SETTINGS = ("socket", "namespace", "lookup_timeout", "timeout")
@@ -63,6 +64,11 @@ class PoolKVStorage(HiCacheStorage):
         self._cache = BlockCache(**{name: extra[name] for name in _SETTINGS if name in extra})
         self.registered_pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}
+        self.publishes_kv_events = are_wanted(config)
+        self._events = PageEvents(self._cache) if self.publishes_kv_events else None
+        self.kv_event_shard = config.tp_rank * config.attn_cp_size + config.attn_cp_rank
+        savers = 1 if config.is_rank_replicated else config.tp_size
+        self.kv_event_shard_count = savers * config.attn_cp_size
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
@@ -81,6 +87,14 @@ class PoolKVStorage(HiCacheStorage):
 
     def close(self) -> None:
         self._cache.close()
+        if self._events:
+            self._events.close()
+
+    def pending_kv_events(self) -> int:
+        return self._events.waiting.qsize() if self._events else 0
+
+    def take_kv_events(self) -> list[Any]:
+        return self._events.take() if self._events else []
 
     # The KV pool.
 
@@ -91,13 +105,13 @@ class PoolKVStorage(HiCacheStorage):
         self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None
     ) -> list[bool]:
         transfer = PoolTransfer(PoolName.KV, host_indices, keys=keys)
-        return self.batch_get_v2([transfer])[PoolName.KV]
+        return self.batch_get_v2([transfer], extra_info)[PoolName.KV]
 
     def batch_set_v1(
         self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None
     ) -> list[bool]:
         transfer = PoolTransfer(PoolName.KV, host_indices, keys=keys)
-        return self.batch_set_v2([transfer])[PoolName.KV]
+        return self.batch_set_v2([transfer], extra_info)[PoolName.KV]
 
     # Hybrid models, which have further pools: a sliding window, Mamba state, an indexer.
 
@@ -122,12 +136,14 @@ class PoolKVStorage(HiCacheStorage):
     def batch_get_v2(
         self, transfers: list[PoolTransfer], extra_info: Any = None
     ) -> dict[str, list[bool]]:
-        return self._move(transfers, self._cache.load)
+        return self._move(transfers, extra_info, self._cache.load)
 
     def batch_set_v2(
         self, transfers: list[PoolTransfer], extra_info: Any = None
     ) -> dict[str, list[bool]]:
-        return self._move(transfers, self._cache.save if self._cache.has_credit() else _shed)
+        return self._move(
+            transfers, extra_info, self._cache.save if self._cache.has_credit() else _shed
+        )
 
     # Without `interface_v1`, SGLang makes a flat copy of each page, in another order of bytes.
     # Turning it on saves that copy, which was not measured. It is off only because that is
@@ -166,7 +182,9 @@ class PoolKVStorage(HiCacheStorage):
         weights = watcher.name_for_transfer()
         return [f"sglang/{weights}/{self._formats[pool_name]}/{key}" for key in keys if weights]
 
-    def _move(self, transfers: list[PoolTransfer], move: _Move) -> dict[str, list[bool]]:
+    def _move(
+        self, transfers: list[PoolTransfer], extra_info: Any, move: _Move
+    ) -> dict[str, list[bool]]:
         deadline = Deadline(self._cache.timeout)
         results = {}
         for transfer in transfers:
@@ -174,6 +192,8 @@ class PoolKVStorage(HiCacheStorage):
             pages = _pages(self.registered_pools[transfer.name], transfer.host_indices, len(keys))
             names = self._names(keys, transfer.name)
             results[transfer.name] = move(names, pages, deadline) if names else [False] * len(keys)
+            if self._events and transfer.name == PoolName.KV:
+                self._events.watch(keys, names, extra_info)
         return results
 
     def _move_flat(self, keys: list[str], pages: list[torch.Tensor], move: _Move) -> list[bool]:

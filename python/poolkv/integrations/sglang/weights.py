@@ -72,6 +72,7 @@ class Watcher:
         self.scheduler: Any = None  # Once it has started.
         self.facts_of_start: list[str] = []
         self.name: str | None = None  # None during an update, and while they cannot be read.
+        self.after_flush: Callable[[], None] = lambda: None
         self._cached: set[str | None] = set()  # The weights behind what SGLang has cached.
         self._has_unchecked_pages = False
         self._writes: object = None  # At the last check.
@@ -119,6 +120,7 @@ class Watcher:
         with self._checked:
             self._cached = set()
             self._has_unchecked_pages = False
+        self.after_flush()
 
     def check_for_backups(self, scheduler: Any) -> None:
         """In each round of the scheduler's loop, which all ranks go through together."""

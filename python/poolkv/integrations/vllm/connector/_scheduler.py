@@ -15,6 +15,7 @@ from vllm.v1.request import RequestStatus
 from poolkv.integrations._cache import BlockCache, fingerprint
 from poolkv.integrations.vllm.connector._admission import LoadAdmission
 from poolkv.integrations.vllm.connector._chunks import Chunking, Group
+from poolkv.integrations.vllm.connector._events import PoolEvents
 from poolkv.integrations.vllm.connector._foreign import ForeignPages
 from poolkv.integrations.vllm.connector._handover import Handovers
 from poolkv.integrations.vllm.connector._lookups import Found, Lookups, Question
@@ -64,6 +65,7 @@ class SchedulerSide:
         self._lookups = Lookups(cache, settings.threads)
         self._requests: dict[str, _Progress] = {}
         self._orders = Orders()
+        self._events: PoolEvents | None = None
 
     def bind(self, kv_cache_manager: Any) -> None:
         self._tables = kv_cache_manager
@@ -97,6 +99,8 @@ class SchedulerSide:
             scheduler = watcher.scheduler
             self._handovers = Handovers(scheduler, self._planner.is_being_saved, self._recorder)
             scheduler.poolkv_on_arrival = self._on_arrival
+            if self._pool.enable_kv_cache_events:
+                self._events = PoolEvents(watcher, self._cache, chunking)
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
 
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
@@ -133,6 +137,7 @@ class SchedulerSide:
         if progress is None:
             return
         progress.is_admitted = True
+        self._watch_chunks(request)
         if external_tokens == 0:
             return
         progress.waiting_since["load"] = time.monotonic()
@@ -173,6 +178,7 @@ class SchedulerSide:
 
     def forget(self, request: Any) -> None:
         self._planner.on_finished(request)
+        self._watch_chunks(request)
         if names := self._planner.awaited_by(request.request_id):
             self._handovers.hold(request.request_id, names)
             self._watcher.quarantine.is_urgent = True
@@ -183,6 +189,12 @@ class SchedulerSide:
 
     def close(self) -> None:
         self._lookups.close()
+        if self._events:
+            self._events.close()
+
+    def _watch_chunks(self, request: Any) -> None:
+        if self._events and self.provenance.is_shared(request):
+            self._events.watch(request, self._prefix())
 
     def _choose_chunks(self, shards: Collection[Shard]) -> Chunking:
         groups = [
