@@ -634,3 +634,17 @@ def test_a_page_is_published_while_this_hosts_pool_has_it_from_every_rank(cluste
     wait_for("a", "b")
     assert all(second._cache.delete(second._names(["b"]), Deadline(PATIENCE)))
     wait_for("a")
+
+
+def test_only_a_request_to_the_endpoint_clears_its_namespace(cluster, rank, key):
+    settings = PATIENT | {"namespace": key}
+    server = rank(cluster.owners[0], settings)
+    server.back_up()
+    # As when a server changes its role.
+    assert not HybridCacheController.clear_storage_backend(server.controller)
+    server.scheduler.flush_cache()
+    assert len(server.prefetch()) == PAGES
+    server.scheduler.tree_cache = cache = mock.Mock(cache_controller=server.controller)
+    assert server.scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()).success
+    cache.storage_existence_cache.clear.assert_called_once()
+    assert rank(cluster.owners[3], settings).prefetch() == []

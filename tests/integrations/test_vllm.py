@@ -19,7 +19,7 @@ from vllm.config import (
     OffloadConfig,
     ParallelConfig,
 )
-from vllm.v1.engine.core import EngineCoreProc
+from vllm.v1.engine.core import EngineCore, EngineCoreProc
 from vllm.v1.kv_cache_interface import MambaSpec
 from vllm.v1.kv_offload import config as offloading
 from vllm.v1.kv_offload.base import (
@@ -366,3 +366,15 @@ def test_a_store_that_goes_down_is_a_miss(start_cluster, engine, keys):
     started_during = engine(owner, HASTY)
     assert len(started_during.load(keys)) == 0
     started_during.store(keys)
+
+
+def test_a_request_to_reset_the_external_cache_clears_its_namespace(cluster, engine, keys):
+    register()
+    settings = PATIENT | {"namespace": "cleared"}
+    first = engine(cluster.owners[0], settings)
+    first.store(keys)
+    assert len(engine(cluster.owners[3], settings).load(keys)) == len(keys)
+    core = EngineCore.__new__(EngineCore)
+    core.scheduler, first.scheduler.poolkv_watcher = first.scheduler, first.watcher
+    assert core.reset_prefix_cache(reset_connector=True)
+    assert len(first.load(keys)) == len(engine(cluster.owners[3], settings).load(keys)) == 0

@@ -5,6 +5,8 @@ from __future__ import annotations
 import hashlib
 import json
 import logging
+import math
+import re
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -33,6 +35,10 @@ _REST_SECONDS = 1.0
 # No save begins that would stand in line for more than this share of its timeout.
 _LINE_SHARE = 0.25
 _MAX_KEY_BYTES = 1024
+_PLAIN_NAMESPACE = re.compile("[ -~]{0,255}")
+# How often an engine that is not in its namespace yet sees whether the fleet's upgrade is finished.
+_MOVE_EVERY_SECONDS = 5.0
+_LEAST_CLEAR_SECONDS = 10.0  # It may have to outwait a failover and a failed owner's lease.
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
 
 _log = logging.getLogger("poolkv")
@@ -100,12 +106,15 @@ class BlockCache:
         self.namespace = settings.namespace
         self._socket = settings.socket
         self._prefix = f"{self.namespace}\0".encode()
+        is_plain = _PLAIN_NAMESPACE.fullmatch(self.namespace)
+        self._name_in_pool = self.namespace if is_plain else fingerprint(self.namespace)
         self._client: poolkv.Client | None = None
+        self._move_at = math.inf
         self._resting_until = dict.fromkeys(_RESTING_AFTER, 0.0)
         self._warned_at = -_REST_SECONDS
         renew_after_fork(self)
         try:
-            self._client = poolkv.connect(self._socket, self.timeout)
+            self._connect(Deadline(self.timeout))
         except poolkv.InvalidArgument:
             raise  # The configuration is wrong, and time will not mend it.
         except poolkv.Error as error:
@@ -218,12 +227,45 @@ class BlockCache:
 
         return self._ask("write", write, deadline, [False] * len(names))
 
+    def clear(self) -> bool | None:
+        """Whether the namespace's blocks are gone. None if they lie among everybody else's."""
+        deadline = Deadline(max(self.timeout, _LEAST_CLEAR_SECONDS))
+        try:
+            client = self._client
+            if self.namespace and not (client and client.namespace):
+                client = self._connect(deadline)
+            if client and client.namespace:
+                client.clear(deadline.left())
+                return True
+        except poolkv.Error as error:
+            _log.error("poolkv may not have been cleared: %s", error)
+            return False
+        _log.warning("poolkv's blocks stay, since they are in the default namespace")
+        return None
+
     def close(self) -> None:
         self._resting_until = dict.fromkeys(_RESTING_AFTER, float("inf"))
         self._client = None
 
     def renew(self) -> None:
         self._client = None
+
+    def _connect(self, deadline: Deadline) -> poolkv.Client:
+        """Where there is no namespace to be had, the keys' prefix alone keeps engines apart."""
+        self._move_at = time.monotonic() + _MOVE_EVERY_SECONDS
+        try:
+            client = poolkv.connect(self._socket, deadline.left(), namespace=self._name_in_pool)
+            self._move_at = math.inf
+        except (poolkv.Refused, poolkv.InvalidArgument) as error:
+            client = self._client or poolkv.connect(self._socket, deadline.left())
+            if client is not self._client:
+                _log.warning(
+                    "poolkv keeps this engine's blocks in the default namespace: %s", error
+                )
+            if isinstance(error, poolkv.InvalidArgument):  # The fleet has all that it can have.
+                self._move_at = math.inf
+        self._client = client
+        return client
 
     def _keys(self, names: Iterable[Name]) -> list[bytes]:
         keys = [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
@@ -235,8 +277,8 @@ class BlockCache:
             return miss
         try:
             client = self._client
-            if client is None:
-                client = self._client = poolkv.connect(self._socket, deadline.left())
+            if client is None or time.monotonic() >= self._move_at:
+                client = self._connect(deadline)
             return call(client)
         except poolkv.InvalidArgument as error:
             self._warn(error)

@@ -12,7 +12,7 @@ from vllm_subscriber import POOL, Subscriber
 
 import poolkv
 from engines import PATIENT
-from harness import MIB, PATIENCE, Cluster, wait_until
+from harness import MIB, PATIENCE, Cluster, read, wait_until
 from random_model import prompt, write_model
 from vllm_servers import Server, on_poolkv, serving
 
@@ -49,7 +49,7 @@ def host(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Host]:
         flags += ["--kv-events-config", json.dumps(router.config)]
         with (
             serving(model, flags) as (server,),
-            poolkv.connect(cluster.owners[0].socket, PATIENCE) as store,
+            poolkv.connect(cluster.owners[0].socket, PATIENCE, namespace=NAMESPACE) as store,
         ):
             router.wait_until_it_hears(
                 lambda: (server.finish_saves_and_forget(), server.complete([1]))
@@ -83,3 +83,27 @@ def test_a_subscribers_picture_follows_saves_loads_and_evictions(host: Host) -> 
 
     wait_until(are_evicted, "other values have taken their room", 5 * PATIENCE)
     host.wait_until_both_have(tokens, [False] * 4)
+
+
+def test_it_uses_no_old_block_after_a_clear_and_all_after_a_pause(host: Host) -> None:
+    server, tokens = host.server, prompt("damaged", 1100)
+    keys = keys_of(server, tokens, NAMESPACE)
+    reference = server.complete(tokens)
+    host.wait_until_both_have(tokens, [True] * 4)
+    host.store.put(keys[1], read(host.store, keys[2]), timeout=PATIENCE)
+    server.call("/pause?clear_cache=true", {})
+    server.call("/resume", {})
+    answer = server.complete(tokens)
+    assert answer.cached_tokens == 1024
+    assert answer.tokens != reference.tokens, "so an old block would be noticed"
+
+    wait_until(
+        lambda: json.loads(server.call("/reset_prefix_cache?reset_external=true", {}))["success"],
+        "the pool is cleared",
+    )
+    assert True not in host.store.contains_many(keys, PATIENCE)
+    host.wait_until_both_have(tokens, [False] * 4)
+    answer = server.complete(tokens)
+    assert answer.cached_tokens == 0
+    answer.check_against(reference)
+    host.wait_until_both_have(tokens, [True] * 4)

@@ -82,8 +82,11 @@ class PoolKVStorage(HiCacheStorage):
 
     @property
     def clear(self) -> NoReturn:
-        """Absent, which is how SGLang knows that it failed. The inherited one does nothing."""
-        raise AttributeError("poolkv cannot clear an engine's pages; give it a new `namespace`")
+        """Absent, since SGLang also calls it when one server changes its role."""
+        raise AttributeError("only a request to SGLang's endpoint clears poolkv")
+
+    def clear_namespace(self) -> bool:
+        return bool(self._cache.clear())
 
     def close(self) -> None:
         self._cache.close()

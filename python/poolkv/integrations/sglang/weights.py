@@ -173,10 +173,11 @@ def _is_true_of_any_rank(own: bool) -> bool:
     return bool(count)
 
 
-def _uses_poolkv(controller: Any) -> bool:
+def _our_backend(controller: Any) -> Any:
+    """None if it has another."""
     backend = getattr(controller, "storage_backend", None)
-    # SGLang wraps a backend to inject failures.
-    return hasattr(getattr(backend, "_backend", backend), "is_poolkv")
+    backend = getattr(backend, "_backend", backend)  # SGLang wraps one to inject failures.
+    return backend if hasattr(backend, "is_poolkv") else None
 
 
 def _refuse_models(scheduler: Any) -> None:
@@ -247,10 +248,11 @@ def _clear(clear: Callable[..., Any], scheduler: Any, request: Any) -> Any:
     """SGLang would answer with success, whatever its backend says."""
     from sglang.srt.managers.io_struct import ClearHiCacheReqOutput
 
-    if not _uses_poolkv(getattr(scheduler.tree_cache, "cache_controller", None)):
+    if not (backend := _our_backend(getattr(scheduler.tree_cache, "cache_controller", None))):
         return clear(scheduler, request)
-    _log.error("poolkv cannot clear an engine's pages; attach it with a new `namespace`")
-    return ClearHiCacheReqOutput(success=False)
+    is_done = backend.clear_namespace()
+    scheduler.tree_cache.storage_existence_cache.clear()  # Or it would not save those pages again.
+    return ClearHiCacheReqOutput(success=is_done)
 
 
 def _flush(flush: Callable[..., bool], *args: Any, **kwargs: Any) -> bool:
@@ -267,7 +269,7 @@ def _run(run: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
 
 def _back_up(back_up: Callable[..., None], controller: Any, operation: Any) -> None:
     """The backend is not told when a page was computed, and one check serves a whole queue."""
-    if not _uses_poolkv(controller) or watcher.wait_for_check(
+    if not _our_backend(controller) or watcher.wait_for_check(
         operation.enqueue_time, controller.storage_stop_event
     ):
         back_up(controller, operation)

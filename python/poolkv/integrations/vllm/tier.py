@@ -96,6 +96,8 @@ class PoolKVTier(SecondaryTierManager):
         self._transfers: set[int] = set()  # The jobs that may be waiting for poolkv.
         self._watcher.resets.is_held_up = self._holds_up
         self._cache = BlockCache(**settings)
+        if self.access_mode.value != "read":
+            self._watcher.resets.clear_pool = self._cache.clear
         log_facts(namespace=self._cache.namespace, values={"format": self._format})
         self._lookups = _Lookups(tier_type, self._contains)
         self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(
@@ -149,7 +151,8 @@ class PoolKVTier(SecondaryTierManager):
 
     def _is_in_pool(self) -> bool:
         """Not while a reset waits, which new transfers could put off for ever."""
-        return self._can_name_chunks() and not self._watcher.resets.waiting
+        resets = self._watcher.resets
+        return self._can_name_chunks() and not (resets.waiting or resets.is_clearing())
 
     def _can_name_chunks(self) -> bool:
         """Only while all in vLLM's caches is from one set of weights: we cannot tell it apart."""

@@ -112,7 +112,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.saves.will_free_pages()
 
     def reset_cache(self) -> bool:
-        """Nothing in the pool can be stale, since each key names the weights behind it."""
+        """Every pause and sleep comes here too, so it is the plugin that clears the pool."""
         return True
 
     # In a worker.

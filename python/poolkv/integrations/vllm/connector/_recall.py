@@ -30,8 +30,9 @@ class PageRecall:
         watcher.before_reset = self._take_back_pages
 
     def forbids_transfers(self) -> bool:
-        """While a reset of running requests waits, which new ones could put off for ever."""
-        return any(reset.preempts_all for reset in self._resets.waiting)
+        """While the pool is cleared, or a reset waits that new ones could put off for ever."""
+        resets = self._resets
+        return resets.is_clearing() or any(reset.preempts_all for reset in resets.waiting)
 
     def _could_reset(self, preempts_all: bool) -> bool:
         return preempts_all or not (self._scheduler.running or self._scheduler.kv_holding_waiting)

@@ -58,6 +58,7 @@ class SchedulerSide:
     ) -> None:
         self._watcher = watcher_of(config.kv_transfer_config.engine_id)
         check_config(self._watcher.config)
+        self._watcher.resets.clear_pool = cache.clear
         self._config = config
         self._cache = cache
         self._recorder = recorder

@@ -27,13 +27,12 @@ def register() -> None:
         refuse_in_callers_process,
         refuse_unseen_weights,
     )
-    from poolkv.integrations.vllm.weights.resets import Reset
     from poolkv.integrations.vllm.weights.watcher import Watcher, watcher_of
 
     start_executor, start_scheduler = Executor.__init__, Scheduler.__init__
-    start_core, reset = EngineCore.__init__, EngineCoreProc.reset_prefix_cache
+    start_core, reset = EngineCore.__init__, EngineCore.reset_prefix_cache
     end_step, meet_engines = EngineCore.post_step, DPEngineCoreProc._has_global_unfinished_reqs
-    receive = EngineCore.preprocess_add_request
+    receive, reset_all = EngineCore.preprocess_add_request, EngineCore._reset_caches
 
     @functools.wraps(start_core)
     def check_core(core: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
@@ -84,10 +83,21 @@ def register() -> None:
     def reset_between_transfers(
         core: Any, reset_running_requests: bool = False, reset_connector: bool = False
     ) -> Any:
-        if watcher := getattr(core.scheduler, "poolkv_watcher", None):
-            asked = Reset(reset_running_requests, reset_connector)
+        if not (watcher := getattr(core.scheduler, "poolkv_watcher", None)):
+            return reset(core, reset_running_requests, reset_connector)
+        asked = watcher.resets.of(reset_running_requests, reset_connector)
+        if isinstance(core, EngineCoreProc):  # Only that has a loop, and can answer late.
             return watcher.resets.ask(asked, core.scheduler)
-        return reset(core, reset_running_requests, reset_connector)
+        is_done = reset(core, reset_running_requests, reset_connector)
+        return is_done and (not asked.clears_pool or watcher.resets.clear())
+
+    @functools.wraps(reset_all)
+    def reset_all_but_the_pool(core: Any, *args: Any, **kwargs: Any) -> None:
+        with ExitStack() as stack:
+            if watcher := getattr(core.scheduler, "poolkv_watcher", None):
+                watcher.resets.is_vllms_own = True
+                stack.callback(setattr, watcher.resets, "is_vllms_own", False)
+            reset_all(core, *args, **kwargs)
 
     @functools.wraps(meet_engines)
     def after_step_of_all_engines(core: Any, is_busy: bool) -> Any:
@@ -118,7 +128,8 @@ def register() -> None:
     Scheduler.__init__ = watch_scheduler
     EngineCore.preprocess_add_request = announce_request
     EngineCore.post_step = after_step
-    EngineCoreProc.reset_prefix_cache = reset_between_transfers
+    EngineCore.reset_prefix_cache = reset_between_transfers
+    EngineCore._reset_caches = reset_all_but_the_pool
     DPEngineCoreProc._has_global_unfinished_reqs = after_step_of_all_engines
     WorkerWrapperBase.load_model = load_model
     WorkerWrapperBase.compile_or_warm_up_model = warm_up

@@ -1,0 +1,47 @@
+"""An engine whose `namespace` the fleet cannot give it goes on as those of release 0.1 do."""
+
+from collections.abc import Callable
+from unittest import mock
+
+import pytest
+
+import poolkv
+from harness import BIN, PATIENCE, Cluster, read, wait_until
+from poolkv.integrations import _cache
+from poolkv.integrations._cache import BlockCache, Deadline
+from released import RELEASED_BIN, use_programs
+
+
+def save(cache: BlockCache, name: str) -> None:
+    block = [memoryview(b"block")]
+    wait_until(lambda: all(cache.save([name], [block], Deadline(PATIENCE))), "it is saved")
+
+
+def test_it_moves_into_its_namespace_once_the_upgrade_is_finished(
+    start_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_cache, "_MOVE_EVERY_SECONDS", 0)
+    cluster = start_cluster(masters=1, owners=1, replicas=1, programs=RELEASED_BIN)
+    for node in cluster.masters + cluster.owners:
+        use_programs(node, BIN)
+        node.restart()
+        cluster.tool("wait", node.name)
+    socket = cluster.owners[0].socket
+    cache = BlockCache(socket, "model", timeout=PATIENCE)
+    save(cache, "early")
+    assert cache.clear() is None
+    assert read(cluster.connect(0), "model\0early") == b"block"
+
+    cluster.tool("upgrade", "finish")
+    save(cache, "late")
+    with poolkv.connect(socket, PATIENCE, namespace="model") as store:
+        assert read(store, "model\0late") == b"block"
+        wait_until(cache.clear, "it is cleared")
+        assert read(store, "model\0late") is None
+    assert read(cluster.connect(0), "model\0early") == b"block"
+
+
+def test_it_starts_though_the_fleet_has_too_many_namespaces(store: poolkv.Client) -> None:
+    with mock.patch.object(poolkv, "connect", side_effect=[poolkv.InvalidArgument("full"), store]):
+        save(BlockCache(namespace="one too many"), "any")
+    assert read(store, "one too many\0any") == b"block"
