@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 import torch
 
+import poolkv
 from engines import PATIENT, frozen
 from harness import KIB, PATIENCE, read
 from late_device import LateDevice
@@ -61,6 +62,13 @@ class Rank:
         self.cache.close()
         self.mover.close()
         self.device.check()
+
+
+@pytest.fixture
+def store(cluster, key):
+    """In the namespace of the test's ranks."""
+    with poolkv.connect(cluster.owners[0].socket, PATIENCE, namespace=key) as client:
+        yield client
 
 
 @pytest.fixture
