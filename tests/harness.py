@@ -182,12 +182,12 @@ class Node:
             return bool(self.fetch("/readyz"))
         return False
 
-    def connect(self) -> poolkv.Client:
+    def connect(self, namespace: str = "") -> poolkv.Client:
         """An owner has no socket for a moment whenever it starts, or starts afresh."""
         deadline = time.monotonic() + PATIENCE
         while True:
             try:
-                return poolkv.connect(self.socket, timeout=PATIENCE)
+                return poolkv.connect(self.socket, timeout=PATIENCE, namespace=namespace)
             except poolkv.SystemFailure as error:
                 if "cannot connect" not in str(error) or time.monotonic() > deadline:
                     raise
@@ -331,8 +331,8 @@ class Cluster:
         self.owners = [Node(entry, self.dir) for entry in nodes["owners"]]
         self.keepers = [Node(entry, self.dir) for entry in nodes.get("keepers", [])]
 
-    def connect(self, owner: int) -> poolkv.Client:
-        self._clients.append(self.owners[owner].connect())
+    def connect(self, owner: int, namespace: str = "") -> poolkv.Client:
+        self._clients.append(self.owners[owner].connect(namespace))
         return self._clients[-1]
 
     def connect_to_all(self) -> list[poolkv.Client]:

@@ -25,23 +25,32 @@ Result<protocol::FleetId> intended_fleet(const Access& access) {
 }  // namespace
 
 Result<> give_order(const Access& access, protocol::Order order, Duration patience) {
+  const Result<LogIndex> version = commit_order(access, std::move(order), patience);
+  return version ? Result<>() : version.error();
+}
+
+Result<LogIndex> commit_order(const Access& access, protocol::Order order, Duration patience) {
   order.nonce = entropy();
   Time deadline = Clock::now() + patience;
   Result<protocol::FleetId> fleet = intended_fleet(access);
   Session session(access);
   bool sent = false;
-  std::optional<std::string> verdict;
+  std::optional<protocol::OrderResult> verdict;
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
     const auto* status = std::get_if<protocol::MasterStatus>(&message);
     const auto* result = std::get_if<protocol::OrderResult>(&message);
     if (status != nullptr && status->leads_root && fleet && status->fleet == *fleet) {
+      if (order.action > protocol::Action::kFinishUpgrade && status->formats->fleet < Format::k11) {
+        verdict = {.error = protocol::kNamespacesNeedUpgrade};  // Its link may lack the order.
+        return;
+      }
       session.send(link, order);
       if (!std::exchange(sent, true)) {
         deadline = std::max(deadline, Clock::now() + kPatienceWithAnswer);
       }
     } else if (result != nullptr && result->nonce == order.nonce && !verdict) {
-      verdict = result->error;
+      verdict = *result;
     }
   };
   while (!session.run_until([&] { return verdict.has_value(); }, Clock::now() + kRetryInterval)) {
@@ -56,7 +65,8 @@ Result<> give_order(const Access& access, protocol::Order order, Duration patien
     }
     session.send_to_all(protocol::AskStatus{});
   }
-  return verdict->empty() ? Result<>() : Error{ErrorCode::kRefused, *verdict};
+  return verdict->error.empty() ? Result<LogIndex>(*verdict->version)
+                                : Error{ErrorCode::kRefused, verdict->error};
 }
 
 }  // namespace poolkv::admin

@@ -410,7 +410,10 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   status.leaderless_shards =
       status.settings.shards - std::min<uint32_t>(status.settings.shards, shards.size());
   status.fences_hold_through = status.leaderless_shards == 0 ? newest.version : LogIndex{};
+  status.clears_hold_through = status.fences_hold_through;
   for (const auto& [id, led] : shards) {
+    status.clears_hold_through =
+        std::min(status.clears_hold_through, *led.first.clears_hold_through);
     status.fences_hold_through =
         std::min(status.fences_hold_through, led.first.fences_hold_through);
   }

@@ -59,6 +59,7 @@ struct FleetStatus {
   std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.
   // No incarnation that was fenced by this version of the root can still serve any key.
   LogIndex fences_hold_through{};
+  LogIndex clears_hold_through{};  // Nor can any host serve what was cleared by this one.
   // How many more masters may fail, whichever they are, before some group stops.
   uint32_t spare_masters = 0;
 

@@ -147,7 +147,7 @@ Result<> namespace_result(protocol::NamespaceOutcome outcome) {
     case kTooMany:
       return Error{ErrorCode::kInvalidArgument, protocol::too_many_namespaces()};
     case kNotUpgraded:
-      return refused("namespaces and clears begin with `poolkv upgrade finish`");
+      return refused(protocol::kNamespacesNeedUpgrade);
   }
   return Error{ErrorCode::kOutcomeUnknown,
                "the clear timed out, and may yet take effect; repeat it, and see `poolkv status`"};

@@ -51,7 +51,8 @@ struct Order {
 
 struct OrderResult {
   uint64_t nonce = 0;
-  std::string error;  // Empty on success.
+  std::string error;                         // Empty on success.
+  HintSince<Format::k11, LogIndex> version;  // The root's, with the order carried out.
 };
 
 struct ShardStatus {

@@ -12,7 +12,7 @@ from faults.record import audit, sentry
 from faults.record.log import Log
 from faults.record.store import RecordedStore
 from faults.record.tool import noting_if_stuck, wait_for
-from faults.record.workloads import ALL_KEYS, USUAL_KEYS
+from faults.record.workloads import ALL_KEYS, TENANTS, USUAL_KEYS
 from faults.scenarios import Scenario
 
 OWN_TIMEOUT = 1
@@ -55,6 +55,8 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
         for owner in cluster.owners
     ]
     audit.write_setup(stores[0], cluster.shape.replicas)
+    for name, keys in TENANTS.items() if scenario.has_tenants else ():
+        audit.write_setup(stores[0].in_namespace(name), cluster.shape.replicas, keys)
     audit.await_service(stores[0])
     start_workers(cluster, scenario, record, seed)
     rig = Rig(cluster, Log(record, "faults"), stores, seed)
@@ -63,6 +65,8 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
             stack.enter_context(sentry.watching(cluster.tool, rig.stores_in_service, rig.log))
         scenario.run(rig, seconds)
     stop_workers(cluster)
+    if scenario.has_tenants:
+        audit.audit_tenants(stores)
     floods = any(crew.workload == "flood" for crew in scenario.crews)
     audit.audit(stores, cluster.tool, cluster.shape.replicas, ALL_KEYS if floods else USUAL_KEYS)
 

@@ -168,6 +168,18 @@ def kept_storm(rig: Rig, seconds: float) -> None:
     storm(rig, seconds, kept_pools.FAULTS * 2 + faults)
 
 
+def clears(rig: Rig, seconds: float) -> None:
+    """Namespaces are cleared while an owner cannot hear of it, leaders fail, and pools are kept."""
+    faults = [network.isolate_owner, process.kill_leader, kept_pools.crash_owner]
+    faults += [network.strand_leader_with_owner, process.stop_owner, disk.cut_all_power]
+    for _ in rounds(rig, seconds):
+        for fault in faults:
+            rig.pause(0.5, 1)
+            with rig.inject(fault):
+                rig.pause(1.2, 2)  # Beyond a serving lease.
+            rig.await_recovery()
+
+
 def membership(rig: Rig, seconds: float):
     faults = [process.kill_leader, process.stop_leader, process.kill_machine]
     faults += [network.isolate_leader, network.split, network.reset_connections]
@@ -508,6 +520,7 @@ class Scenario:
     shape: Shape = field(default_factory=Shape)
     crews: tuple[Crew, ...] = (Crew(), Crew("hasty", threads=2, pause=0.002))
     has_sentry: bool = False  # Which holds the status against what the owners can do.
+    has_tenants: bool = False  # Its workers use named namespaces too.
 
 
 def operated(run: Callable, **shape) -> Scenario:
@@ -539,12 +552,13 @@ BOTH_CLIENTS = tuple(
 )
 KEPT = Shape(owners=4, pool="48MiB", keepers=True)
 KEPT_CREWS = (Crew(threads=2), Crew("hasty", threads=1), Crew(threads=1, released=True))
+TENANT_CREWS = (Crew("tenant", threads=2), Crew("clearer", threads=1, pause=1.5))
 HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
 WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
 WRECKS += [wrecks.damage_most_disks]
 SCENARIOS = {
-    "calls": Scenario(calls, SMALL_BUDGETS, EVERY_CALL),
-    "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL),
+    "calls": Scenario(calls, SMALL_BUDGETS, EVERY_CALL, has_tenants=True),
+    "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL, has_tenants=True),
     "procedures": operated(operate(*procedures.PROCEDURES, procedures.recover_without_owners)),
     "credentials": operated(operate(procedures.change_credentials)),
     "upgrade": Scenario(operate(*upgrades.STEPS), Shape(owners=4, released=True), BOTH_CLIENTS),
@@ -581,6 +595,8 @@ SCENARIOS = {
     ),
     "kept-pools": Scenario(keep_pools, KEPT, KEPT_CREWS),
     "kept-storm": Scenario(kept_storm, KEPT, KEPT_CREWS),
+    "clears": Scenario(clears, KEPT, TENANT_CREWS, has_tenants=True),
+    "clear-storm": Scenario(kept_storm, KEPT, (*TENANT_CREWS, Crew(threads=1)), has_tenants=True),
     "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
     "zones": Scenario(zones, Shape(owners=7, zones=3), (Crew("roomy", threads=2, pause=0.01),)),

@@ -41,8 +41,7 @@ if(POOLKV_SABOTAGE)
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
   foreach(safeguard fresh-clear await-every-shard await-clears withhold-cleared
-                    leave-cleared-to-writer abstain-in-clears sweep-only-settled
-                    abstain-before-clears tell-clears-again void-cleared-grants suspend-hits)
+                    leave-cleared-to-writer sweep-only-settled tell-clears-again)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --clears --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+import poolkv
 from harness import (
     BIN,
     KIB,
@@ -82,6 +83,7 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     (m0, m1, m2), (o0, o1, o2) = cluster.masters, cluster.owners
     pin_values(cluster)
     assert "upgrade these: m0, m1, m2\n" in refusal_to_finish(cluster)
+    assert "upgrade finish" in complaint("poolkv", "namespace", "clear", "", "--dir", cluster.dir)
 
     # The owner first falls back to format 10, and must not stay there.
     restart_as(BIN, cluster, o0, m0, m1)
@@ -98,6 +100,9 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     assert "Every node is ready" in cluster.tool("upgrade", "status")
     assert upgrade_status(cluster)["fleet_format"] == 10
     output_of(OLD_TOOL, "status", "--dir", cluster.dir)
+    for too_early in (lambda: cluster.connect(0, "tenant"), cluster.connect(0).clear):
+        with pytest.raises(poolkv.Refused, match="upgrade finish"):
+            too_early()
 
     for _ in range(2):
         assert "No upgrade is under way" in cluster.tool("upgrade", "finish")
@@ -105,6 +110,9 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     for node in cluster.masters + cluster.owners:
         wait_until(lambda n=node: "_fleet_format 11" in n.fetch("/metrics"), "it has heard")
     assert LATER_WIRE in complaint(OLD_TOOL, "status", "--dir", cluster.dir)
+    with cluster.connect(0, "tenant") as tenant:  # The old values are the default namespace's.
+        assert read(tenant, KEYS[0]) is None
+        tenant.clear(timeout=PATIENCE)
     check_values(cluster)
     for master in cluster.masters:
         master.kill()

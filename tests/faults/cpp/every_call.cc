@@ -143,7 +143,7 @@ void EveryCall::step() {
               &EveryCall::scatter,
               &EveryCall::scatter,
               &EveryCall::fork,
-              &EveryCall::stream};
+              &EveryCall::stream, &EveryCall::clear};
     std::ranges::shuffle(turns_, random_);
   }
   const std::vector<Buffers> earlier = std::exchange(reused_, {});
@@ -340,6 +340,21 @@ void EveryCall::delete_and_save() {
       kWordForEach);
   record_put(keys, values, {.if_absent = true},
              [&](Timeout left) { return client_.save(keys, spans(values), left); });
+}
+
+void EveryCall::clear() {
+  Result<Client> tenant = Client::connect(plan_.socket, {.namespace_name = "fickle"}, timeout_);
+  if (!tenant) {
+    return;
+  }
+  log_.expect(tenant->namespace_name() == "fickle", "errors", "a client is of another namespace");
+  const Batch keys(plan_.fickle.begin(), plan_.fickle.end());
+  std::ignore = record(
+      "delete", keys, {}, [&](Timeout left) { return tenant->clear(left); },
+      [&](const Result<>& result) { return Words(keys.size(), word(result)); });
+  record(
+      "get", keys, {}, [&](Timeout left) { return tenant->contains_many(keys, left); },
+      kWordForEach);
 }
 
 void EveryCall::slots() {

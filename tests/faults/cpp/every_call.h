@@ -22,6 +22,7 @@ struct Plan {
   Words raced;
   Words bulky;
   Words wide;
+  Words fickle;  // All the keys of the namespace of that name.
   std::map<std::string, size_t, std::less<>> largest;
 };
 
@@ -41,6 +42,7 @@ class EveryCall {
   void stream();
   void write();
   void delete_and_save();
+  void clear();
   void slots();
   void gather();
   void scatter();

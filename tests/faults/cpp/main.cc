@@ -7,7 +7,7 @@
 namespace faults {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, socket, log, seed, threads, pause, seconds, raced, bulky,
-                                   wide, largest)
+                                   wide, fickle, largest)
 
 namespace {
 

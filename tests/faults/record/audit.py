@@ -8,7 +8,7 @@ import time
 import poolkv
 from faults.record.store import RecordedStore, fresh_value
 from faults.record.tool import Stuck, Tool, wait_for
-from faults.record.workloads import ALL_KEYS, BALLAST, SPOILED, TILES, family
+from faults.record.workloads import ALL_KEYS, BALLAST, SPOILED, TENANTS, TILES, family
 
 PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
@@ -252,6 +252,15 @@ def audit(stores: list[RecordedStore], tool: Tool, replicas: int, keys: list[str
     stores[0].log.write("audited")
 
 
-def write_setup(store: RecordedStore, replicas: int):
-    digests = {store.client.digest(key): key for key in ALL_KEYS + PROBES}
+def audit_tenants(stores: list[RecordedStore]) -> None:
+    """Before `audit`, which then shows that the clears have left nothing."""
+    for name, keys in TENANTS.items():
+        for tenant in (store.in_namespace(name) for store in stores):
+            read(tenant, keys)
+        tenant.timeout = SLOW_CALL
+        insist("a clear to succeed", keys, tenant.clear, at_once=len(keys))
+
+
+def write_setup(store: RecordedStore, replicas: int, keys: list[str] = ALL_KEYS + PROBES):
+    digests = {store.client.digest(key): key for key in keys}
     store.log.write("setup", replicas=replicas, digests=digests)

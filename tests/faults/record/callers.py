@@ -7,7 +7,7 @@ import select
 
 import poolkv
 
-WRITES = ("put", "save", "delete", "commit")
+WRITES = ("put", "save", "delete", "commit", "clear")
 
 
 def given_up(call: str) -> poolkv.Error:

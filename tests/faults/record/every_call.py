@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import errno
+import itertools
 import os
 import traceback
 
@@ -11,7 +12,7 @@ from faults.record import coverage
 from faults.record.buffers import Buffers
 from faults.record.callers import CALLERS
 from faults.record.store import RecordedStore, fresh_value, name_of
-from faults.record.workloads import BULKY, LARGEST, RACED, WIDE, Workload
+from faults.record.workloads import BULKY, LARGEST, RACED, TENANTS, WIDE, Workload
 
 
 class Resizer(Workload):
@@ -33,9 +34,14 @@ class EveryCall(Resizer):
         super().__init__(copy.copy(store), seed)
         coverage.note_python_calls(store.log)
         self._client = store.client
-        self._callers = [store.client] + [kind(store.client, self.random) for kind in CALLERS]
+        self._callers = self.callers_of(store.client)
+        self._tenant = store.in_namespace("fickle")
+        self._tenant_callers = itertools.cycle(self.callers_of(self._tenant.client))
         self._reused: list[Buffers] = []
         self._turns = []
+
+    def callers_of(self, client: poolkv.Client) -> list:
+        return [client] + [kind(client, self.random) for kind in CALLERS]
 
     def step(self):
         earlier, self._reused = self._reused, []
@@ -50,7 +56,7 @@ class EveryCall(Resizer):
         """Each step in each way, before any comes again."""
         if not self._turns:
             steps = [self.one_key, self.look_up, self.view, self.write, self.delete, self.slots]
-            steps += [self.gather, self.scatter, self.scatter, self.stream, self.route]
+            steps += [self.gather, self.scatter, self.scatter, self.stream, self.route, self.clear]
             self._turns = [(caller, step) for caller in self._callers for step in steps]
             self._turns += [(self._client, self.outlive), (self._client, self.fork)]
             self.random.shuffle(self._turns)
@@ -115,6 +121,13 @@ class EveryCall(Resizer):
         keys = self.batch()
         self.store.delete(keys)
         self.store.save(keys, [*map(self.value, keys)])
+
+    def clear(self) -> None:
+        tenant, keys = self._tenant, TENANTS["fickle"]
+        tenant.client, tenant.timeout = next(self._tenant_callers), self.store.timeout
+        tenant.put(keys[:4], [fresh_value(64) for _ in keys[:4]], **self.options())
+        tenant.clear(keys)
+        tenant.contains(keys)
 
     def slots(self):
         keys = self.batch()

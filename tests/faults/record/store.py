@@ -52,12 +52,12 @@ def mere_presence(result) -> str:
     return "retry" if result is False else presence(result)
 
 
-def connect(socket: str) -> poolkv.Client:
+def connect(socket: str, **options: str) -> poolkv.Client:
     """A worker may start while its owner is down."""
     deadline = time.monotonic() + 600
     while True:
         try:
-            return poolkv.connect(socket)
+            return poolkv.connect(socket, **options)
         except poolkv.Error:
             if time.monotonic() > deadline:
                 raise
@@ -77,6 +77,12 @@ class RecordedStore:
         child = copy.copy(self)
         child.client, child.log = client, Log(self.log.record, "child", self.log.clock)
         return child
+
+    def in_namespace(self, name: str) -> "RecordedStore":
+        """The record does not name it, so its keys must be like no others."""
+        other = copy.copy(self)
+        other.client = connect(self.socket, namespace=name)
+        return other
 
     def put(self, keys: list[str], values: list[bytes], **options) -> list[str]:
         def send():
@@ -182,6 +188,15 @@ class RecordedStore:
                 self.client.delete(keys[0], timeout=self.timeout)
                 return [None]
             return self.client.delete_many(keys, timeout=self.timeout)
+
+        return self._write("delete", keys, send)
+
+    def clear(self, keys: list[str]) -> list[str]:
+        """Counts as a delete of each of these, which are all the keys of its namespace."""
+
+        def send() -> list[None]:
+            self.client.clear(timeout=self.timeout)
+            return [None] * len(keys)
 
         return self._write("delete", keys, send)
 

@@ -28,6 +28,8 @@ WORKLOADS = {
     "large": workloads.Large,
     "engine": workloads.Engine,
     "restorer": workloads.Restorer,
+    "tenant": workloads.Tenant,
+    "clearer": workloads.Clearer,
     "tile-reader": workloads.TileReader,
     "streamer": workloads.Streamer,
     "prefix-reader": workloads.PrefixReader,
@@ -73,5 +75,6 @@ def work(
 def become_cpp_worker(build: Path, **plan):
     """It writes the same lines as the Python workers, on the same keys."""
     families = {"raced": workloads.RACED, "bulky": workloads.BULKY, "wide": workloads.WIDE}
+    families["fickle"] = workloads.TENANTS["fickle"]
     program = build / "test-bin" / "recording-worker"
     os.execv(program, [program, json.dumps({**plan, **families, "largest": workloads.LARGEST})])

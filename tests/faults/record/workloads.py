@@ -53,6 +53,8 @@ HOT = STEADY + PINNED + LOOSE + EITHER
 USUAL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, *CHAINS, *LARGE)]
 USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED, *TILES, *LONG_CHAIN]
 ALL_KEYS = USUAL_KEYS + FLOODED
+# All of those are in the default namespace. These are by the name of theirs.
+TENANTS = {name: family(name, 32) for name in ("fickle", "settled")}
 
 
 class Workload:
@@ -315,6 +317,57 @@ class Restorer(Workload):
     def write(self, key: str) -> None:
         value = fresh_value(self.size(*RESTORED_BLOCKS))
         self.store.put_in_place(key, value, pin=False, commits=lambda _: True)
+
+
+class Tenant(Workload):
+    """Reads in haste and in every way, so that it sees whatever a host serves after a clear. One
+    namespace is cleared all the time, and the other seldom."""
+
+    LARGEST = 32 * KIB
+
+    def __init__(self, store: RecordedStore, seed: str) -> None:
+        super().__init__(store, seed)
+        self._stores = {name: store.in_namespace(name) for name in TENANTS}
+
+    def step(self) -> None:
+        name = self.random.choices([*TENANTS], [10, 1])[0]
+        self.store = self._stores[name]
+        self.act(TENANTS[name])
+        self.release(time.monotonic())
+
+    def act(self, all_keys: list[str]) -> None:
+        keys = self.random.sample(all_keys, self.random.randint(1, 8))
+        self.store.timeout = self.size(1, 50) / 1e3
+        weights = {self.view: 12, self.copy_out: 2, self.store.contains: 2, self.write: 2}
+        self.random.choices([*weights], [*weights.values()])[0](keys)
+
+    def view(self, keys: list[str]) -> None:
+        results = self.store.get(keys)
+        if self.chance(0.05):
+            self.hold(keys, results, self.random.expovariate(1))
+
+    def copy_out(self, keys: list[str]) -> None:
+        self.store.match(keys, exact=self.chance(0.5))
+        time.sleep(self.random.expovariate(100))
+        pages = Buffers([self.LARGEST] * len(keys), self.random)
+        self.store.scatter("restore_into", keys, pages, cramped=False)
+
+    def write(self, keys: list[str]) -> None:
+        self.store.timeout = 0.5
+        values = [fresh_value(self.size(16, self.LARGEST)) for _ in keys]
+        if self.chance(0.5):
+            self.store.save(keys, values)
+        else:
+            self.store.put(keys, values, pin=self.chance(0.5), if_absent=self.chance(0.5))
+
+
+class Clearer(Tenant):
+    """Mostly waits for the answer, since a clear that has none excuses a not-found of each key."""
+
+    def act(self, all_keys: list[str]) -> None:
+        self.store.timeout = self.size(1, 300) / 1e3 if self.chance(0.1) else 10
+        self.store.clear(all_keys)
+        self.store.get(all_keys)
 
 
 class TileReader(Workload):

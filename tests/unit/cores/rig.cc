@@ -113,7 +113,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void show_fences(uint64_t count) override { fences = count; }
   void show_save_wait(Duration wait) override { save_wait = wait; }
-  void suspend_hits(protocol::NamespaceId /*id*/, bool /*is_suspended*/) override {}
+  void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
+    suspended[raw(id)] = is_suspended;
+  }
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
@@ -272,6 +274,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   std::set<transfer::ServeId> serving_workers;
   uint64_t fences = 0;
   Duration save_wait{};
+  std::array<bool, protocol::kMaxNamespaces> suspended{};
   std::optional<protocol::WorkerReply> last_reply;
   owner::Owner core;
 };
@@ -366,6 +369,10 @@ size_t Rig::pieces_kept_for_workers() const {
 
 uint64_t Rig::fences(size_t host) const {
   return nodes_.at(host)->fences;
+}
+
+bool Rig::suspends_hits(size_t host, protocol::NamespaceId id) const {
+  return nodes_.at(host)->suspended[raw(id)];
 }
 
 Duration Rig::save_wait(size_t host) const {

@@ -73,6 +73,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void set_spare_links(size_t count) { spare_links_ = count; }  // Of each owner.
   uint64_t fences(size_t host) const;                           // As its workers see them.
   Duration save_wait(size_t host) const;                        // Likewise.
+  bool suspends_hits(size_t host, protocol::NamespaceId id) const;
   // From a worker on the first owner. The reply is the latest since the latest request.
   void request(const protocol::WorkerRequest& request);
   const std::optional<protocol::WorkerReply>& reply() const;

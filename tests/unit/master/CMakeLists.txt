@@ -1,5 +1,5 @@
 poolkv_test(master_test
-  SOURCES absences_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc heirs_test.cc record_table_test.cc shard_map_test.cc
+  SOURCES absences_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc heirs_test.cc namespaces_test.cc record_table_test.cc shard_map_test.cc
           shard_state_test.cc unapplied_test.cc zones_test.cc
   LIBRARIES poolkv_master_core)
 
@@ -11,6 +11,11 @@ if(POOLKV_SABOTAGE)
   endforeach()
   foreach(safeguard reclaim-own-value reclaim-own-place await-heirs inherit-own-pool disinherit-removed)
     add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=HeirsTest.*)
+    set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+  foreach(safeguard abstain-in-clears abstain-before-clears refuse-removed-namespace)
+    add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=NamespacesTest.*)
     set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()

@@ -183,7 +183,7 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
   }
   if (order.action > protocol::Action::kFinishUpgrade && leader_ &&
       leader_->proposals.format() < Format::k11) {
-    fault = "namespaces begin with `poolkv upgrade finish`";
+    fault = protocol::kNamespacesNeedUpgrade;
   }
   if (!fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
@@ -335,7 +335,9 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
       leader_->changing_namespaces.erase(request->name);
     }
     if (effect.result) {
-      context_.outbox.send(leader_->orders[effect.result->nonce], *effect.result);
+      context_.outbox.send(
+          leader_->orders[effect.result->nonce],
+          protocol::OrderResult{effect.result->nonce, effect.result->error, index});
       leader_->orders.erase(effect.result->nonce);
     }
   });
