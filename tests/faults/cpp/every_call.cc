@@ -143,7 +143,8 @@ void EveryCall::step() {
               &EveryCall::scatter,
               &EveryCall::scatter,
               &EveryCall::fork,
-              &EveryCall::stream, &EveryCall::clear};
+              &EveryCall::stream,
+              &EveryCall::clear};
     std::ranges::shuffle(turns_, random_);
   }
   const std::vector<Buffers> earlier = std::exchange(reused_, {});

@@ -1,0 +1,37 @@
+# Namespaces, and clearing one
+
+A fleet serves many models, and nothing could drop one model's blocks: a delete needs the key, and nobody keeps millions of those.
+A clear had to be linearizable and take about a lease, with no cost to a lookup, to a record's 64 bytes, or to the workers' frozen layout.
+
+## Where the namespace is written
+
+Only the last of these was built.
+
+| Option | Why not |
+|---|---|
+| A prefix on the key | Keys are arbitrary bytes, so some default key equals any prefixed one. No master could tell a digest's namespace. |
+| An id in the digest | Release 0.1's digests use all 128 bits. With a mark of 40 bits, about ten default keys a year would pass for a tenant's. The 78 bits left for the hash would give a wrong block about once in a century. |
+| The generation in the digest's secret | Hosts change over at different moments, so it needs two phases and a "stale" answer on every read path. An open slot would commit under a dead digest. |
+| **A secret for each name, and the generation in the record** | Chosen. No read names a namespace, and a lookup pays one comparison. |
+
+## How a clear travels
+
+It goes through the root, and not to each shard from the owner: once committed it reaches every shard, though its caller dies. It rides in the roster, which shards already copy.
+Its tombstone is an ordinary one under a key of its own, so settling, failovers and snapshots needed no new rule.
+
+The owner first reads the root's version, and then asks for a clear after that one. So the root remembers no requests, a late copy does nothing, and hosts that clear at once share a clear.
+
+| At the owner | |
+|---|---|
+| End the epoch | Every other tenant would lose its grants too. |
+| Unpublish before confirming | A walk over up to two million copies, with every read waiting. Kept for the default namespace, whose workers may be of release 0.1. |
+| **Suspend that namespace's local hits, confirm, and then walk** | Chosen. Its workers ask the owner until the walk is over. |
+
+## Wrong guesses
+
+- **A record had three spare bytes, not four.** A `static_assert` said so. Ten bits are the id, so the count comes round after 16,383 clears, and twice in a round all leftovers are swept at once.
+- **The suspension was first to be read before the index.** An owner that wakes takes a clear and a renewal together, so a worker must read it after the lease (rule 14 of the model).
+- **An heir waited for ever** in the simulator's 29th seed with kept pools. Its `Saved` was withheld, a clear ended the value, and no `Revoke` named it. Now a claim is always answered.
+- **Ids were to be given for good.** One namespace for each training step would have used them up, so `remove` frees one. A put therefore names how often its id was freed, and an owner also suspends the ids that its workers were once told.
+
+The simulator catches seven of the twelve sabotage switches within 20 seeds, and `abstain-in-clears` in 63. Its pools are swept in one step, so 500 seeds missed the two of the owner, and also `abstain-before-clears`. Those four, and the switch for removals, have unit tests.
