@@ -25,7 +25,10 @@ class SyntheticOwner::Prober final : public owner::ChainProbes::Asker {
     const auto* present = std::get_if<protocol::Present>(&answer);
     const bool is_answer = present != nullptr || std::holds_alternative<protocol::Absent>(answer);
     Asked* const late = waiting_for(position, sent);
-    if (!is_answer && !sent.is_late) {
+    if (std::holds_alternative<protocol::Ending>(answer) && !sent.is_late) {
+      ++owner_.commons_.step->stops_at_ending;
+      owner_.count_answer(digest, *chain_, /*is_refused=*/false);
+    } else if (!is_answer && !sent.is_late) {
       owner_.ask(key, /*wants_grant=*/false, chain_);
     } else if (!is_answer && late != nullptr) {
       late->forget_sending();

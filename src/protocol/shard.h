@@ -136,6 +136,8 @@ struct Renewed {
   LogIndex roster{};  // The root's version, of the roster under which the lease is given.
   // Nobody can still serve a value of this shard that the root had cleared by this version.
   HintSince<Format::k11, LogIndex> clears_hold_through;
+  // Frames are most of this master's work. Writes should wait a little for one that goes anyway.
+  HintSince<Format::k11, bool> is_crowded;
 };
 
 // The leader does not know this epoch, or counts it as over.

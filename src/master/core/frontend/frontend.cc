@@ -125,7 +125,7 @@ void Frontend::serve_admitted(Link& link, Time now) {
 
 // Whatever the writers have for the link rides with its answers.
 void Frontend::end_visit(Time now) {
-  reader_.hand_over(is_crowded_, now);
+  reader_.hand_over(now);
   reader_.collect_notices();
   flush(std::exchange(last_read_, LinkId{}));
   shared_.wake_writers();
@@ -136,10 +136,9 @@ void Frontend::end_lazy_turn() {
   for (auto& [id, link] : links_) {
     speakers += std::exchange(link.has_spoken, false) ? 1 : 0;
   }
-  is_crowded_ = speakers >= kCrowd;
-  shared_.crew.doorbell(thread_).set_crowded(is_crowded_);
+  reader_.set_crowded(speakers >= kCrowd);
   for (const auto& [id, link] : links_) {
-    link.client.queue.end_lazy_turn(is_crowded_);
+    link.client.queue.end_lazy_turn(is_crowded());
   }
 }
 

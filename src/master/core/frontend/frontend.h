@@ -24,8 +24,7 @@ class Frontend {
   void on_link_down(LinkId link);
   // Sends what is due. Call it after each round of events, and at the time that it returns.
   Time poll(Time now);
-  // Whether so many owners are speaking that the next frame is never far off.
-  bool is_crowded() const { return is_crowded_; }
+  bool is_crowded() const { return reader_.is_crowded(); }
   // For any thread.
   uint64_t refused_reads() const { return reader_.refused_reads(); }
   bool was_late_lately(Time now) const { return now < late_until_.load(); }
@@ -59,7 +58,6 @@ class Frontend {
   Time due_flushed_;
   Time next_poll_ = Time::max();
   std::atomic<Time> late_until_;
-  bool is_crowded_ = false;
 
   // It is empty between calls, and kept for its memory.
   std::vector<protocol::ShardRequest> admitted_;

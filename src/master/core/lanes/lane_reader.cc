@@ -37,11 +37,20 @@ bool may_read(const Lane& lane, const Digest& key) {
          (!lane.named[stripe_of(key)] || !enforced(Safeguard::kSpareNamedStripes));
 }
 
+bool is_ending(const Lane& lane, const ShardState& state, const Digest& key) {
+  return may_read(lane, key) && state.has_tombstone(key) && state.records().find(key) == nullptr;
+}
+
 }  // namespace
 
 LaneReader::Client& LaneReader::open(const LinkQueue& queue) {
   shared_.crew.bring_in(thread_);
   return *(clients_[queue.link()] = std::make_unique<Client>(Client{queue}));
+}
+
+void LaneReader::set_crowded(bool is_crowded) {
+  is_crowded_ = is_crowded;
+  shared_.crew.doorbell(thread_).set_crowded(is_crowded);
 }
 
 void LaneReader::serve(Client& client, std::span<const ShardRequest> requests,
@@ -89,6 +98,9 @@ protocol::Vote LaneReader::probe_one(const Visit& visit, Client& client, Incarna
   const bool may_answer = visit.lane != nullptr && live_session(visit, client) != nullptr;
   const std::optional<Answer> answer =
       may_answer ? look_up(visit, asker, {.key = key, .is_use = true}) : std::nullopt;
+  if (!answer && may_answer && is_ending(*visit.lane, visit.shard->shared_state(), key)) {
+    return protocol::Ending{};
+  }
   if (!answer) {
     return protocol::Abstains{};
   }
@@ -278,7 +290,7 @@ std::optional<LaneReader::Answer> LaneReader::look_up(const Visit& visit, Incarn
 
 std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session& session,
                                                     const ShardRequest& request,
-                                                    Percent admitted_saves) {
+                                                    Percent admitted_saves) const {
   Lane& lane = *visit.lane;
   const auto& renew = std::get<protocol::Renew>(request.body);
   if (renew.term != session.term || !lane.view.outlook->has(request.owner)) {
@@ -287,7 +299,9 @@ std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session&
   session.expires = lane.latest + with_drift(protocol::kServingLease);
   lane.errands.in_order.emplace_back(
       Extended{request.owner, request.epoch, lane.latest, renew.fill});
-  return answer_to(renew, lane.view.renewal, admitted_saves);
+  protocol::Renewed renewed = answer_to(renew, lane.view.renewal, admitted_saves);
+  renewed.is_crowded = is_crowded_;
+  return renewed;
 }
 
 void LaneReader::note_left(GroupId id, bool is_awaited) {
@@ -301,19 +315,19 @@ void LaneReader::note_left(GroupId id, bool is_awaited) {
 }
 
 // A wake-up costs more than a turn for a follower or a small fleet, so this thread takes those.
-void LaneReader::hand_over(bool is_crowded, Time now) {
+void LaneReader::hand_over(Time now) {
   for (const GroupId id : asked_) {
     shared_.shard(id)->stand_in_for_writer(now);
   }
   asked_.clear();
-  if (is_crowded && (left_.empty() || !hand_overs_.due(now))) {
+  if (is_crowded_ && (left_.empty() || !hand_overs_.due(now))) {
     for (const GroupId id : awaited_) {
       shared_.shard(id)->call_writer();
     }
     awaited_.clear();
     return;
   }
-  const bool is_small_fleet = !is_crowded && shared_.crew.link_threads_in_use() == 1;
+  const bool is_small_fleet = !is_crowded_ && shared_.crew.link_threads_in_use() == 1;
   for (const GroupId id : left_) {
     is_left_[raw(id)] = false;
     if (is_small_fleet) {

@@ -27,6 +27,10 @@ class LaneReader {
   Client& open(const LinkQueue& queue);  // It lasts until it is closed.
   void close(LinkId link) { clients_.erase(link); }
 
+  // Whether so many owners are speaking that the next frame is never far off.
+  bool is_crowded() const { return is_crowded_; }
+  void set_crowded(bool is_crowded);
+
   // A few at a time, so that they wait for memory together.
   void serve(Client& client, std::span<const protocol::ShardRequest> requests,
              Percent admitted_saves, Time now);
@@ -35,7 +39,7 @@ class LaneReader {
   void refuse(Client& client, const protocol::ShardRequest& request);
 
   // Sees to it that the writers take what has been left for them.
-  void hand_over(bool is_crowded, Time now);
+  void hand_over(Time now);
   // When to call that again.
   Time next_hand_over() const { return left_.empty() ? Time::max() : hand_overs_.next(); }
   // Puts all notices into their links' queues.
@@ -72,8 +76,8 @@ class LaneReader {
   static Session* live_session(const Visit& visit, Client& client);
   static std::optional<Answer> look_up(const Visit& visit, Incarnation asker,
                                        const protocol::Lookup& lookup);
-  static std::optional<Answer> renew(const Visit& visit, Session& session,
-                                     const protocol::ShardRequest& request, Percent admitted_saves);
+  std::optional<Answer> renew(const Visit& visit, Session& session,
+                                     const protocol::ShardRequest& request, Percent admitted_saves) const;
   void note_left(GroupId id, bool is_awaited);
 
   Shared& shared_;
@@ -84,6 +88,7 @@ class LaneReader {
   std::vector<GroupId> awaited_;  // and those of them whose answers a read waits for.
   std::vector<GroupId> asked_;    // Those with questions for their voters.
   std::bitset<protocol::kMaxShards + 1> is_left_;
+  bool is_crowded_ = false;
   // A crowded thread calls the writers only this often, so that each turn finds a good deal.
   Ticker hand_overs_{2ms};
   std::atomic<uint64_t> refused_reads_ = 0;

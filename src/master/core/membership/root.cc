@@ -114,7 +114,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     std::ranges::copy_if(facts.members, std::back_inserter(update.changed), is_news);
     std::ranges::copy_if(*facts.namespaces, std::back_inserter(*update.namespaces), is_news);
   }
-  context_.outbox.send(link, update);
+  context_.outbox.send(link, update, Urgency::kSoon);
 }
 
 void Root::on_register(const protocol::Register& request) {

@@ -12,8 +12,8 @@ namespace {
 // No calm fleet has a round trip of twice the first, and a renewal can spare the second.
 constexpr Duration kShortestGap = 2ms;
 constexpr Duration kLongestGap = 50ms;
-// A frame costs a master as much as a dozen lookups, so there is little to gain beyond this.
-constexpr size_t kMessagesInFullFrame = 32;
+// A host at the full rate asks each of five masters something about this often.
+constexpr Duration kLongestWaitForRide = 20ms;
 
 }  // namespace
 
@@ -135,6 +135,7 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   group.roster = std::max(group.roster, renewed.roster);
   group.clears_hold_through = *renewed.clears_hold_through;
   group.admitted_saves = renewed.admitted_saves;
+  group.is_crowded = *renewed.is_crowded;
   group.has_been_whole |= renewed.is_whole;
   witness(shard, renewed.term_span);
   hooks_.show_lease(shard, group.epoch, group.deadline);
@@ -247,6 +248,16 @@ void MasterLinks::send(GroupId shard, const Request& request) {
   outbox_.send(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
 }
 
+void MasterLinks::send_soon(GroupId shard, const Request& request) {
+  if (!group(shard).is_crowded) {
+    send(shard, request);
+    return;
+  }
+  traffic_.count(group(shard).link, request);
+  outbox_.send_by(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request},
+                  state_.now + kLongestWaitForRide);
+}
+
 void MasterLinks::send_lazily(GroupId shard, const Request& request) {
   traffic_.count(group(shard).link, request);
   outbox_.send_lazily(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
@@ -320,11 +331,10 @@ Time MasterLinks::flush() {
     }
     last_frames_ = state_.now;
   }
-  outbox_.flush(state_.now, [&](LinkId link, ByteSpan batch) {
+  return outbox_.flush(state_.now, [&](LinkId link, ByteSpan batch) {
     traffic_.count_frame(link);
     hooks_.transmit(link, batch);
   });
-  return Time::max();
 }
 
 // Where requests queue at the masters anyway, they may as well wait here for half a round trip, and
@@ -332,7 +342,7 @@ Time MasterLinks::flush() {
 Time MasterLinks::next_frames() {
   const Duration gap = std::min(hedge_policy_.usual_round_trip() / 2, kLongestGap);
   const bool is_worth_waiting =
-      gap >= kShortestGap && outbox_.most_waiting() < kMessagesInFullFrame;
+      gap >= kShortestGap && outbox_.most_waiting() < decltype(outbox_)::kMessagesInFullFrame;
   return is_worth_waiting ? last_frames_ + gap : Time{};
 }
 

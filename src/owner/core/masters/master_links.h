@@ -89,6 +89,8 @@ class MasterLinks {
   const MasterTraffic& traffic() const { return traffic_; }
 
   void send(GroupId shard, const Request& request);
+  // For what no read waits for. To a crowded master it rides with the next lookup, if one comes.
+  void send_soon(GroupId shard, const Request& request);
   void send_lazily(GroupId shard, const Request& request);
   void send_to(LinkId link, const protocol::ToMaster& message) { outbox_.send(link, message); }
   void send_to(LinkId link, protocol::ProbeChain probe);
@@ -119,6 +121,7 @@ class MasterLinks {
     uint64_t revocations = 0;  // In this epoch.
     bool owes_confirmation = false;
     bool has_been_whole = false;
+    bool is_crowded = false;
   };
 
   const Group& group(GroupId id) const;

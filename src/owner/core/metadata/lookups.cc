@@ -41,6 +41,11 @@ class Lookups::ChainAsker final : public ChainProbes::Asker,
       conclude(position, sent, {});
       return;
     }
+    if (std::holds_alternative<protocol::Ending>(answer) && options_.takes_unsettled &&
+        !sent.is_late) {
+      done_(position, {.is_unsettled = true});
+      return;
+    }
     Hold copy = present != nullptr ? lookups_.copies_.find(present->value.id) : Hold{};
     // Only a record of this epoch shows that a copy is missing here.
     if (present == nullptr || present->value.key != keys_[position] ||

@@ -132,7 +132,7 @@ void ShardWrites::send_queued(GroupId id) {
           if constexpr (requires { write.floor; }) {
             write.floor = shard.undecided.lower_bound({state_.self, 0})->first.sequence;
           }
-          links_.send(id, write);
+          links_.send_soon(id, write);
         },
         *entry.write);
   }
