@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/reuse.h"
 
 namespace poolkv::protocol {
 
@@ -41,7 +42,7 @@ class Batches {
       transmit(ByteSpan(bytes_).subspan(start));
     }
     cuts_.clear();
-    bytes_.clear();
+    clear_for_reuse(bytes_);
   }
 
  private:

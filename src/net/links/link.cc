@@ -2,13 +2,13 @@
 
 #include <sys/socket.h>
 
+#include "base/reuse.h"
 #include "net/io/socket.h"
 
 namespace poolkv::net {
 namespace {
 
 constexpr size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
-constexpr size_t kKeptBufferBytes = kMiB;
 
 // Past this, a busy link lets the others have their turn.
 constexpr size_t kReadBytesPerRound = 256 * kKiB;
@@ -127,8 +127,8 @@ void Link::flush() {
   if (written_ >= outgoing_.size() / 2) {
     outgoing_.erase(outgoing_.begin(), outgoing_.begin() + std::exchange(written_, 0));
   }
-  if (outgoing_.empty() && outgoing_.capacity() > kKeptBufferBytes) {
-    outgoing_.shrink_to_fit();
+  if (outgoing_.empty()) {
+    clear_for_reuse(outgoing_);
   }
   wait_for(outgoing_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
 }

@@ -1,5 +1,7 @@
 #include "master/core/lanes/notices.h"
 
+#include "base/reuse.h"
+
 namespace poolkv::master {
 
 void Notices::move_to(Notices& earlier) {
@@ -15,8 +17,8 @@ void Notices::move_to(Notices& earlier) {
 }
 
 void Notices::clear() {
-  heads_.clear();
-  bytes_.clear();
+  clear_for_reuse(heads_);
+  clear_for_reuse(bytes_);
   sessions_.clear();
   urgency_ = Urgency::kLazy;
 }

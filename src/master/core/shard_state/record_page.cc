@@ -15,7 +15,7 @@ namespace {
 // Doubling would waste a third of the master's memory.
 constexpr size_t kGrowthStep = 8;
 // Without a limit, each page would stay as large as it has ever been, and memory would creep up.
-constexpr size_t kMostFreeSlots = 20;
+constexpr size_t kMostFreeSlots = kGrowthStep * 3 / 2;
 static_assert(kGrowthStep * sizeof(uint16_t) % alignof(Record) == 0);
 static_assert(std::is_trivially_copyable_v<Record>);
 
@@ -29,7 +29,7 @@ uint16_t tag_of(const Digest& key) {
 std::unique_ptr<RecordPage> RecordPage::make(std::span<const Record> records,
                                              const Ghosts& ghosts) {
   const auto capacity =
-      static_cast<uint32_t>((records.size() + kGrowthStep * 3 / 2) / kGrowthStep * kGrowthStep);
+      static_cast<uint32_t>((records.size() + kMostFreeSlots) / kGrowthStep * kGrowthStep);
   std::unique_ptr<RecordPage> page(new (capacity) RecordPage(ghosts, capacity));
   std::fill_n(page->tags(), capacity, 0);
   page->size_ = static_cast<uint32_t>(records.size());

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/reuse.h"
 #include "base/sabotage.h"
 #include "master/core/prefetch.h"
 #include "master/core/shard_state/shard_snapshot.h"
@@ -177,7 +178,7 @@ void ShardWriter::pass(const Stripes& named) {
     for (const Used& used : leader_ ? end.taken.uses : std::span<const Used>()) {
       leader_->on_used(used, now_);
     }
-    end.taken.uses.clear();
+    clear_for_reuse(end.taken.uses);
   }
   for (Lanes::End& end : lanes_.ends()) {
     enter(end);
@@ -214,7 +215,7 @@ void ShardWriter::enter(Lanes::End& end) {
     }
     rest = rest.subspan(few.size());
   }
-  errands.clear();
+  clear_for_reuse(errands);
 }
 
 void ShardWriter::prefetch(std::span<const Errand> errands) const {
