@@ -25,6 +25,7 @@ struct Commons {
   Phase phase = Phase::kJoining;
   Time read_through;  // All the frames that had come by then have been read.
   uint64_t frames_read = 0;
+  Time last_election;
   Step unmeasured;
   Step* step = &unmeasured;                           // One of the tally's under load.
   std::vector<SyntheticOwner*> busy;                  // They have something to send.

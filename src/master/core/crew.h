@@ -8,6 +8,7 @@
 namespace poolkv::master {
 
 struct Threading {
+  size_t cores = 1;
   size_t link_threads = 1;
   size_t writers = 1;
   // The simulator gives few, so that other threads get in between any two.

@@ -14,7 +14,7 @@ namespace {
 
 // A thread with more frames is more often awake when the next comes, so links are not spread thin.
 // This many owners at the full rate keep one about half busy.
-constexpr size_t kLinksPerThread = 100;
+constexpr size_t kLinksPerThread = 160;
 
 // Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;
@@ -25,7 +25,8 @@ constexpr Duration kDialInterval = 500ms;
 // Those that are not needed sleep.
 Threading threading_for(const Options& options) {
   const unsigned cores = usable_cores();
-  return {.link_threads =
+  return {.cores = cores,
+.link_threads =
               options.link_threads > 0 ? options.link_threads : std::clamp(cores * 3 / 4, 1U, 24U),
           .writers = std::clamp(cores / 3, 1U, 8U)};
 }

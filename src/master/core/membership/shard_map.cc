@@ -12,6 +12,13 @@ using consensus::GroupPlacement;
 
 namespace {
 
+// Below this, frames cost too little to be worth a move.
+constexpr size_t kLargeFleet = 200;
+// At the full rate, these keep a leader's core about half busy.
+constexpr size_t kOwnersPerLeadingCore = 30;
+// So that a failure leaves half of the shards at work.
+constexpr size_t kFewestLeaders = 2;
+
 struct Load {
   MasterId master{};
   size_t count = 0;
@@ -128,19 +135,46 @@ void spread_transfer_targets(std::span<GroupPlacement> shards) {
   }
 }
 
-// All shards rank their voters alike, so they stay together through a failover. Whoever leads most
-// comes first. Ties go against the root's order, so that one failure does not take both leaders.
-void gather_leaders(std::span<GroupPlacement> shards, Leads leads,
-                    const std::vector<protocol::MasterInfo>& masters) {
-  const auto rank = [&](MasterId voter) {
+// Whoever leads most comes first. Ties go against the root's order, so that one failure does not
+// take both leaders.
+void rank(std::vector<MasterId>& voters, const Leads& leads,
+          const std::vector<protocol::MasterInfo>& masters) {
+  std::ranges::sort(voters, std::greater(), [&](MasterId voter) {
     return std::pair(leads.contains(voter) ? leads.at(voter) : 0,
                      std::ranges::find(masters, voter, &protocol::MasterInfo::id));
-  };
+  });
+}
+
+// For shards that all have the same voters. Each leader's shards fail over together, to a master
+// that leads none, so a failure adds no frame and takes away no capacity.
+void share_among_few(std::span<GroupPlacement> shards, std::span<const MasterId> ranked,
+                     size_t count) {
+  const auto leaders = ranked.first(count);
+  const auto standbys = ranked.subspan(count);
+  for (GroupPlacement& shard : shards) {
+    std::erase_if(shard.voters, [&](MasterId one) { return std::ranges::count(standbys, one) > 0; });
+  }
+  spread_leaders(shards);
+  std::vector<MasterId> next(standbys.begin(), standbys.end());
+  std::ranges::sort(next);
+  for (const MasterId leader : std::set(leaders.begin(), leaders.end())) {
+    for (GroupPlacement& shard : shards) {
+      if (leader_of(shard) == leader) {
+        shard.voters.insert(shard.voters.begin() + 1, next.begin(), next.end());
+      }
+    }
+    std::ranges::rotate(next, next.begin() + 1);
+  }
+}
+
+// All shards rank their voters alike, so they stay together through a failover.
+void gather_leaders(std::span<GroupPlacement> shards, Leads leads,
+                    const std::vector<protocol::MasterInfo>& masters) {
   // Where no master has every shard, the ranks themselves change, and may take a few turns to
   // settle.
   for (bool has_changed = true; has_changed;) {
     for (GroupPlacement& shard : shards) {
-      std::ranges::sort(shard.voters, std::greater(), rank);
+      rank(shard.voters, leads, masters);
     }
     const Leads before = std::exchange(leads, count_leads(shards));
     has_changed = leads != before;
@@ -154,10 +188,20 @@ bool are_gathered(std::span<const GroupPlacement> shards) {
 
 }  // namespace
 
-Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current) {
+Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current, size_t cores) {
   const bool is_spread = !current.empty() && !are_gathered(shards_of(current));
-  const size_t limit = spread_from - (is_spread ? spread_from / 4 : 0);
-  return owners >= limit ? Leaders::kSpread : Leaders::kGathered;
+  if (owners < spread_from - (is_spread ? spread_from / 4 : 0)) {
+    return Leaders::kGathered;
+  }
+  const size_t leading = count_leads(shards_of(current)).size();
+  const bool are_few = is_spread && leading < current.back().voters.size();
+  if (owners < kLargeFleet - (are_few ? kLargeFleet / 4 : 0)) {
+    return Leaders::kSpread;
+  }
+  const auto needed_for = [each = kOwnersPerLeadingCore * cores](size_t so_many) {
+    return std::clamp<size_t>((so_many + each - 1) / each, kFewestLeaders, raw(Leaders::kSpread));
+  };
+  return static_cast<Leaders>(std::clamp(leading, needed_for(owners), needed_for(owners * 4 / 3)));
 }
 
 bool have_same_leaders(const ShardMap& one, const ShardMap& other) {
@@ -185,6 +229,10 @@ ShardMap balance(ShardMap map, const protocol::Settings& settings,
   spread_replicas(shards, shard_voters, loads);
   if (leaders == Leaders::kGathered) {
     gather_leaders(shards, leads, masters);
+  } else if (raw(leaders) < shard_voters && shard_voters == loads.size()) {
+    std::vector<MasterId> ranked = shards.front().voters;
+    rank(ranked, leads, masters);
+    share_among_few(shards, ranked, raw(leaders));
   } else {
     spread_leaders(shards);
     spread_transfer_targets(shards);
