@@ -8,7 +8,6 @@
 namespace poolkv::master {
 
 struct Threading {
-  size_t cores = 1;
   size_t link_threads = 1;
   size_t writers = 1;
   // The simulator gives few, so that other threads get in between any two.
@@ -28,6 +27,8 @@ class Crew {
     }
   }
   size_t link_threads_in_use() const { return in_use_; }
+  // The first thread has as many links as any.
+  bool is_crowded() const { return doorbells_.front().is_crowded(); }
 
   Doorbell& doorbell(size_t link_thread) { return doorbells_[link_thread]; }
   WriterQueue& writer(size_t index) { return writers_[index]; }

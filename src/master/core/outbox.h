@@ -15,9 +15,9 @@ class Outbox {
 
   Address address(LinkId link) const { return addresses_.at(link); }
 
-  void send(LinkId link, const protocol::FromMaster& message, Urgency urgency = Urgency::kNow) {
+  void send(LinkId link, const protocol::FromMaster& message) {
     if (const auto found = addresses_.find(link); found != addresses_.end()) {
-      found->second.send(message, urgency);
+      found->second.send(message);
     }
   }
 

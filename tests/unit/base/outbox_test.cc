@@ -54,6 +54,25 @@ TEST_F(OutboxTest, ALazyMessageGoesByItselfOnAQuietLink) {
   EXPECT_EQ(flush_at(20ms), (Batches{{1}}));
 }
 
+TEST_F(OutboxTest, AMessageWithADeadlineRidesAlongOrElseGoesThen) {
+  outbox_.send_by(kLink, 1, Time(5ms));
+  outbox_.send_by(kLink, 2, Time(9ms));
+  EXPECT_EQ(outbox_.flush(Time(4ms), [](LinkId, ByteSpan) { FAIL(); }), Time(5ms));
+  EXPECT_EQ(flush_at(5ms), (Batches{{1, 2}}));
+  outbox_.send_by(kLink, 3, Time(15ms));
+  outbox_.send(kLink, 4);
+  EXPECT_EQ(flush_at(6ms), (Batches{{3, 4}}));
+  EXPECT_EQ(outbox_.flush(Time(7ms), [](LinkId, ByteSpan) { FAIL(); }), Time::max());
+}
+
+TEST_F(OutboxTest, AFullFrameWaitsForNoDeadline) {
+  for (uint32_t number = 0; number < Outbox<uint32_t>::kMessagesInFullFrame; ++number) {
+    EXPECT_EQ(flush_at(0ms), Batches{});
+    outbox_.send_by(kLink, number, Time(5ms));
+  }
+  EXPECT_EQ(flush_at(0ms).size(), 1);
+}
+
 TEST_F(OutboxTest, ALongBatchIsCutBetweenMessages) {
   for (uint32_t number = 0; number < 100'000; ++number) {
     outbox_.send(kLink, number);

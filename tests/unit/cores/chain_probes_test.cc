@@ -16,9 +16,10 @@ class ChainProbes : public testing::Test {
 
   void SetUp() override { ASSERT_TRUE(rig_.put_and_get(kFirst) && rig_.put_and_get(kSecond)); }
 
-  void probe(std::vector<Digest> keys) {
-    rig_.request(
-        protocol::Read{{}, rig_.now() + 5s, protocol::ReadMode::kProbe, 0, std::move(keys)});
+  void probe(std::vector<Digest> keys, bool is_exact = true) {
+    protocol::Read read{{}, rig_.now() + 5s, protocol::ReadMode::kProbe, 0, std::move(keys)};
+    read.is_exact = is_exact;
+    rig_.request(read);
   }
 
   std::vector<Status> statuses() {
@@ -84,6 +85,16 @@ TEST_F(ChainProbes, AKeyThatTheMasterCannotTellOfAtOnceIsAskedForByItself) {
   rig_.pass(500ms);
   EXPECT_THAT(statuses(), testing::ElementsAre(Status::kPresent, Status::kMissing));
   EXPECT_EQ(keys_asked(), 3);
+}
+
+TEST_F(ChainProbes, OneThatNeedNotBeExactStopsAtAnEndingValueWithoutAskingAgain) {
+  rig_.set_latency(1, 300ms);
+  rig_.request(protocol::Erase{{}, rig_.now() + 1ms, {kSecond}});
+  rig_.pass(50ms);
+  probe({kFirst, kSecond}, /*is_exact=*/false);
+  rig_.pass(1ms);
+  EXPECT_THAT(statuses(), testing::ElementsAre(Status::kPresent, Status::kUnsettled));
+  EXPECT_EQ(keys_asked(), 2);
 }
 
 TEST_F(ChainProbes, AFormerLeadersAnswerIsNotBelieved) {

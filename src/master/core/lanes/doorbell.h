@@ -29,6 +29,7 @@ class Doorbell {
     has_mail_ = true;
     ring(urgency);
   }
+  bool is_crowded() const { return is_crowded_; }
   Signal& signal() { return signal_; }
 
   // For the link thread.

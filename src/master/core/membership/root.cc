@@ -114,7 +114,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     std::ranges::copy_if(facts.members, std::back_inserter(update.changed), is_news);
     std::ranges::copy_if(*facts.namespaces, std::back_inserter(*update.namespaces), is_news);
   }
-  context_.outbox.send(link, update, Urgency::kSoon);
+  context_.outbox.send(link, update);
 }
 
 void Root::on_register(const protocol::Register& request) {
@@ -297,7 +297,7 @@ ShardMap Root::wanted_map() const {
   const size_t owners = facts.members.size() -
                         std::ranges::count(facts.members, OwnerState::kRemoved, &Member::state);
   return balance(facts.shard_map, facts.settings, facts.masters,
-                 leaders_for(owners, context_.spread_from, facts.shard_map, context_.crew.threading.cores));
+                 leaders_for(owners, context_.spread_from, facts.shard_map, context_.fewest_cores));
 }
 
 uint64_t Root::evictable_bytes() const {

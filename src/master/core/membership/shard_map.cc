@@ -14,8 +14,10 @@ namespace {
 
 // Below this, frames cost too little to be worth a move.
 constexpr size_t kLargeFleet = 200;
-// At the full rate, these keep a leader's core about half busy.
-constexpr size_t kOwnersPerLeadingCore = 30;
+// Masters of 8 cores did better when all of them led.
+constexpr size_t kCoresOfLargeMaster = 16;
+// At the full rate, these keep a leader's core about a third busy.
+constexpr size_t kOwnersPerLeadingCore = 20;
 // So that a failure leaves half of the shards at work.
 constexpr size_t kFewestLeaders = 2;
 
@@ -195,13 +197,14 @@ Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current, 
   }
   const size_t leading = count_leads(shards_of(current)).size();
   const bool are_few = is_spread && leading < current.back().voters.size();
-  if (owners < kLargeFleet - (are_few ? kLargeFleet / 4 : 0)) {
+  if (cores < kCoresOfLargeMaster || owners < kLargeFleet - (are_few ? kLargeFleet / 4 : 0)) {
     return Leaders::kSpread;
   }
   const auto needed_for = [each = kOwnersPerLeadingCore * cores](size_t so_many) {
     return std::clamp<size_t>((so_many + each - 1) / each, kFewestLeaders, raw(Leaders::kSpread));
   };
-  return static_cast<Leaders>(std::clamp(leading, needed_for(owners), needed_for(owners * 4 / 3)));
+  const bool will_do = leading >= needed_for(owners) && leading <= needed_for(owners * 5 / 4);
+  return static_cast<Leaders>(will_do ? leading : needed_for(owners));
 }
 
 bool have_same_leaders(const ShardMap& one, const ShardMap& other) {

@@ -16,7 +16,7 @@ enum class Leaders : uint8_t { kGathered = 1, kSpread = UINT8_MAX };
 
 // A large fleet gets as few as can carry it, if each has `cores`: see journal/few-leaders.md. The
 // number falls again only well below where it rose, since a move costs every owner its grants.
-Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current, size_t cores = 1);
+Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current, size_t cores = 0);
 
 // Spreads replicas evenly over the masters that are not leaving, and moves few replicas or leaders.
 ShardMap balance(ShardMap map, const protocol::Settings& settings,
