@@ -34,15 +34,12 @@ class Crew {
   WriterQueue& writer(size_t index) { return writers_[index]; }
   // A small fleet wakes only one. In a large one a shard's memory stays in one core's cache.
   WriterQueue& writer_for(size_t place) {
-    const size_t wanted = (link_threads_in_use() + 1) / kLinkThreadsPerWriter;
-    return writers_[place % std::clamp<size_t>(wanted, 1, writers_.size())];
+    return writers_[place % std::clamp<size_t>(link_threads_in_use(), 1, writers_.size())];
   }
 
   const Threading threading;
 
  private:
-  static constexpr size_t kLinkThreadsPerWriter = 2;
-
   std::atomic<size_t> in_use_ = 0;
   std::vector<Doorbell> doorbells_;
   std::vector<WriterQueue> writers_;

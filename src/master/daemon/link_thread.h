@@ -25,13 +25,11 @@ class LinkThread final : net::LinkEvents {
 
  private:
   void run(const std::stop_token& stop);
-  void fit_scheduling(bool is_crowded);
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
 
   Frontend& frontend_;
-  const Duration least_spin_;
   net::EventLoop loop_;
   net::Links links_;
   std::atomic<size_t> link_count_ = 0;
