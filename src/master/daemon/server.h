@@ -76,7 +76,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   const std::vector<protocol::MasterInfo> listed_;
   const std::filesystem::path data_dir_;
   ClusterId cluster_id_;
-  std::map<std::string, uint32_t> cores_;  // Of the other masters, by name.
+  std::map<std::string, uint32_t> cores_;      // Of the other masters, by name.
   std::set<std::string> foreigners_;           // Reported already.
   std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.
   Time next_dial_;

@@ -77,7 +77,7 @@ class LaneReader {
   static std::optional<Answer> look_up(const Visit& visit, Incarnation asker,
                                        const protocol::Lookup& lookup);
   std::optional<Answer> renew(const Visit& visit, Session& session,
-                                     const protocol::ShardRequest& request, Percent admitted_saves) const;
+                              const protocol::ShardRequest& request, Percent admitted_saves) const;
   void note_left(GroupId id, bool is_awaited);
 
   Shared& shared_;

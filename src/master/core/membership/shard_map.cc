@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kLargeFleet = 200;
 // Masters of 8 cores did better when all of them led.
 constexpr size_t kCoresOfLargeMaster = 16;
+// A master starts no more writers beyond these.
+constexpr size_t kMostUsefulCores = 24;
 // At the full rate, these keep a leader's core about a third busy.
 constexpr size_t kOwnersPerLeadingCore = 20;
 // So that a failure leaves half of the shards at work.
@@ -154,7 +156,8 @@ void share_among_few(std::span<GroupPlacement> shards, std::span<const MasterId>
   const auto leaders = ranked.first(count);
   const auto standbys = ranked.subspan(count);
   for (GroupPlacement& shard : shards) {
-    std::erase_if(shard.voters, [&](MasterId one) { return std::ranges::count(standbys, one) > 0; });
+    std::erase_if(shard.voters,
+                  [&](MasterId one) { return std::ranges::count(standbys, one) > 0; });
   }
   spread_leaders(shards);
   std::vector<MasterId> next(standbys.begin(), standbys.end());
@@ -200,7 +203,8 @@ Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current, 
   if (cores < kCoresOfLargeMaster || owners < kLargeFleet - (are_few ? kLargeFleet / 4 : 0)) {
     return Leaders::kSpread;
   }
-  const auto needed_for = [each = kOwnersPerLeadingCore * cores](size_t so_many) {
+  const size_t each = kOwnersPerLeadingCore * std::min(cores, kMostUsefulCores);
+  const auto needed_for = [&](size_t so_many) {
     return std::clamp<size_t>((so_many + each - 1) / each, kFewestLeaders, raw(Leaders::kSpread));
   };
   const bool will_do = leading >= needed_for(owners) && leading <= needed_for(owners * 5 / 4);
