@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/names.h"
+#include "owner/core/read/holder_counts.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -74,6 +76,24 @@ TEST_F(Routing, LocateCountsEachCopyUpToTheFirstGap) {
   EXPECT_EQ(by_name["0"], 2);
   EXPECT_EQ(by_name["1"] + by_name["3"], 2);
   EXPECT_EQ(locate(keys).end, Status::kPresent);
+}
+
+TEST(HolderCounts, LeaveOutSilentOwnersAndStopBeforeAMailboxIsFull) {
+  protocol::Member member{.identity = {.name = std::string(kMaxNameLength, 'o')}};
+  const auto find = [&](Incarnation owner) {
+    member.state = raw(owner) == 1 ? protocol::OwnerState::kSilent : protocol::OwnerState::kLive;
+    return &member;
+  };
+  std::vector<protocol::Holders> prefix(protocol::kMaxBatchKeys);
+  for (uint32_t block = 0; block < prefix.size(); ++block) {
+    prefix[block] = {Incarnation{1}, Incarnation{block + 2}};
+  }
+  const protocol::PrefixLocated located =
+      owner::count_holders(find, prefix, protocol::ReadStatus::kPresent);
+  EXPECT_EQ(located.end, protocol::ReadStatus::kNextRound);
+  EXPECT_GT(located.length, 300);
+  EXPECT_EQ(located.holders.size(), located.length);
+  EXPECT_LT(encode(protocol::WorkerReply(located), kNewestFormat).size(), 23 * kKiB);
 }
 
 TEST_F(Routing, LocateTellsASilentMasterFromAGap) {

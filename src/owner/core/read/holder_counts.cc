@@ -1,8 +1,10 @@
 #include "owner/core/read/holder_counts.h"
 
+#include <absl/container/flat_hash_map.h>
+
 namespace poolkv::owner {
 
-protocol::PrefixLocated count_holders(const Fleet& fleet, std::span<const protocol::Holders> prefix,
+protocol::PrefixLocated count_holders(MemberFinder find, std::span<const protocol::Holders> prefix,
                                       protocol::ReadStatus end) {
   constexpr size_t kBytesBesideAName = 8;
   protocol::PrefixLocated located{.end = end};
@@ -17,9 +19,10 @@ protocol::PrefixLocated count_holders(const Fleet& fleet, std::span<const protoc
     for (const Incarnation holder : protocol::named(holders)) {
       if (const auto place = places.find(holder); place != places.end()) {
         ++located.holders[place->second].blocks;
-      } else if (fleet.is_present(holder)) {
+      } else if (const protocol::Member* member = find(holder);
+                 member != nullptr && member->state != protocol::OwnerState::kSilent) {
         places[holder] = located.holders.size();
-        located.holders.push_back({fleet.find(holder)->identity.name, 1});
+        located.holders.push_back({member->identity.name, 1});
         bytes += located.holders.back().owner.size() + kBytesBesideAName;
       }
     }

@@ -523,7 +523,8 @@ protocol::PrefixLocated Reads::holders_of(const Read& read) const {
     }
     prefix.push_back(item.where->holders);
   }
-  protocol::PrefixLocated located = count_holders(fleet_, prefix, end);
+  protocol::PrefixLocated located =
+      count_holders([this](Incarnation owner) { return fleet_.find(owner); }, prefix, end);
   located.id = read.request.id;
   return located;
 }
