@@ -5,18 +5,23 @@ PYTHONPATH=tests .venv/bin/python bench/python/routing.py
 Waits are in microseconds, as p50/p99.
 """
 
+import itertools
+import multiprocessing
+import random
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing, contextmanager, suppress
 
-from remote_restore import percentiles, stock
+from remote_restore import percentiles, stock, time_alone
 
 import poolkv
-from harness import KIB, Cluster
+from harness import KIB, MIB, Cluster, Node, metric
 
 LENGTHS = (1, 32, 1000, 16_000)
 CHAINS, LOOKUPS = 3, 50
+WORKERS = 24
 PAUSE, TIMEOUT = 0.002, 5
 
 
@@ -45,10 +50,49 @@ def time_chain(store: poolkv.Client, keys: list[str], waits: dict[str, list[floa
     store.delete_many(keys)
 
 
+def share_kept(store: poolkv.Client, writers: list[poolkv.Client], held_for: float) -> float:
+    """Of a prefetched chain, after its host has read twice its pool of other blocks."""
+    keys, others = stock(writers, 32, MIB), stock(writers, 1024, MIB)
+    store.prefetch(keys, held_for)
+    time.sleep(0.5)
+    assert all(store.contains_locally(keys))
+    for key in others:
+        store.get(key).release()
+    share = sum(store.contains_locally(keys)) / len(keys)
+    store.delete_many(keys + others)
+    return share
+
+
+def flood(socket: str, keys: list[str], until: float) -> int:
+    with poolkv.connect(socket) as store:
+        for calls in itertools.count():
+            if time.monotonic() > until:
+                return calls
+            first = random.randrange(len(keys))
+            with suppress(poolkv.Retry):
+                store.prefetch(keys[first : first + 1000], 0.5)
+            time.sleep(PAUSE)
+
+
+def time_restores_in_a_flood(
+    router: Node, store: poolkv.Client, writers: list[poolkv.Client]
+) -> None:
+    size = 256 * KIB
+    wanted, calm, flooded = (stock(writers, count, size) for count in (4000, 800, 800))
+    print("restores of 4 blocks: calm", percentiles(time_alone(store, calm, size, 4)))
+    with ProcessPoolExecutor(WORKERS, multiprocessing.get_context("spawn")) as workers:
+        until = time.monotonic() + 6
+        floods = [workers.submit(flood, router.socket, wanted, until) for _ in range(WORKERS)]
+        time.sleep(3)
+        waits, held = time_alone(store, flooded, size, 4), metric(router, "prefetch_held_bytes")
+        calls = sum(each.result() for each in floods)
+    print(f"beside {calls} prefetches {percentiles(waits)}, which held {held / MIB:.0f} MiB")
+
+
 def main() -> None:
-    with closing(Cluster(pool_mib=512)) as cluster:
+    with closing(Cluster(pool_mib=2048)) as cluster:
         router = cluster.owners[0]
-        router.restart([*router.argv, "--cache-only"])
+        router.restart([*router.argv_with("--pool", "512MiB"), "--cache-only"])
         cluster.tool("wait")
         store, *writers = cluster.connect_to_all()
         for length in LENGTHS:
@@ -56,6 +100,9 @@ def main() -> None:
             for _ in range(CHAINS):
                 time_chain(store, stock(writers, length, 4 * KIB), waits)
             print(length, *(f"{call} {percentiles(each)}" for call, each in waits.items()))
+        for held_for in (0.3, 30):
+            print(f"held for {held_for} s: {share_kept(store, writers, held_for):.0%} stay")
+        time_restores_in_a_flood(router, store, writers)
 
 
 if __name__ == "__main__":
