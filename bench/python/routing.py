@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
-from remote_restore import percentiles, stock, time_alone
+from remote_restore import new_keys, percentiles, stock, time_alone
 
 import poolkv
 from harness import KIB, MIB, Cluster, Node, metric
@@ -50,17 +50,20 @@ def time_chain(store: poolkv.Client, keys: list[str], waits: dict[str, list[floa
     store.delete_many(keys)
 
 
-def share_kept(store: poolkv.Client, writers: list[poolkv.Client], held_for: float) -> float:
-    """Of a prefetched chain, after its host has read twice its pool of other blocks."""
-    keys, others = stock(writers, 32, MIB), stock(writers, 1024, MIB)
-    store.prefetch(keys, held_for)
-    time.sleep(0.5)
-    assert all(store.contains_locally(keys))
-    for key in others:
-        store.get(key).release()
-    share = sum(store.contains_locally(keys)) / len(keys)
-    store.delete_many(keys + others)
-    return share
+def share_kept(held_for: float) -> float:
+    """Of blocks prefetched into a full pool, once its host has saved as much again."""
+    with closing(Cluster(pool_mib=256)) as cluster:
+        store, *writers = cluster.connect_to_all()
+        for writer in [store, *writers] * 32:
+            writer.put_many(new_keys(8), [bytes(MIB)] * 8)
+        stocked = stock(writers, 32, MIB)
+        keys = [key for key in stocked if not store.contains_locally([key])[0]]
+        store.prefetch(keys, held_for)
+        time.sleep(0.5)
+        assert all(store.contains_locally(keys))
+        for key in new_keys(len(keys)):
+            store.put(key, bytes(MIB))
+        return sum(store.contains_locally(keys)) / len(keys)
 
 
 def flood(socket: str, keys: list[str], until: float) -> int:
@@ -90,6 +93,8 @@ def time_restores_in_a_flood(
 
 
 def main() -> None:
+    for held_for in (0.3, 30):
+        print(f"held for {held_for} s: {share_kept(held_for):.0%} stay")
     with closing(Cluster(pool_mib=2048)) as cluster:
         router = cluster.owners[0]
         router.restart([*router.argv_with("--pool", "512MiB"), "--cache-only"])
@@ -100,8 +105,6 @@ def main() -> None:
             for _ in range(CHAINS):
                 time_chain(store, stock(writers, length, 4 * KIB), waits)
             print(length, *(f"{call} {percentiles(each)}" for call, each in waits.items()))
-        for held_for in (0.3, 30):
-            print(f"held for {held_for} s: {share_kept(store, writers, held_for):.0%} stay")
         time_restores_in_a_flood(router, store, writers)
 
 

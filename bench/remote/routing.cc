@@ -6,7 +6,7 @@ namespace {
 
 constexpr std::array<size_t, 4> kChainLengths = {1, 32, 1000, 16'000};
 constexpr uint64_t kRoutedBlockBytes = 4 * kKiB;
-constexpr size_t kPrefetchedChains = 3;
+constexpr size_t kMostPrefetchedChains = 5;
 constexpr Duration kPauseBeforeACall = 2ms;
 
 struct RoutingWaits {
@@ -77,7 +77,8 @@ Result<> time_new_chain(Testbed& testbed, size_t length, uint32_t samples, Routi
 Result<> measure_routing(Testbed& testbed, uint32_t samples, Report& report) {
   for (const size_t length : kChainLengths) {
     RoutingWaits waits;
-    for (size_t chain = 0; chain < kPrefetchedChains; ++chain) {
+    for (size_t chain = 0; chain < std::min(kMostPrefetchedChains, kChainLengths.back() / length);
+         ++chain) {
       if (Result<> done = time_new_chain(testbed, length, samples, waits); !done) {
         return done;
       }

@@ -162,6 +162,25 @@ TEST_F(Routing, AllPrefetchesTogetherHoldNoMoreThanOneWorkerMay) {
   EXPECT_EQ(blocks_fetched(), blocks_held());
 }
 
+TEST_F(Routing, APrefetchThatHasNoRoomAsksNoMaster) {
+  prefetch(save_elsewhere(21));
+  const auto lookups = [&] { return rig_.owner(kReader).links().traffic().call_frames; };
+  const uint64_t before = lookups();
+  prefetch({kNeverSaved});
+  EXPECT_EQ(lookups(), before);
+}
+
+TEST_F(Routing, AChainThatHasStoodInLineForHalfItsTimeIsDropped) {
+  const std::vector<Digest> keys = save_elsewhere(1);
+  rig_.set_latency(kReader, 200ms);
+  for (int ahead = 0; ahead < 6; ++ahead) {
+    send({kNeverSaved});
+  }
+  send(keys);
+  rig_.pass(2s);
+  EXPECT_EQ(blocks_fetched(), 0);
+}
+
 TEST_F(Routing, PrefetchedBlocksGiveWayToAWriteThatLacksRoom) {
   prefetch(save_elsewhere(21));
   ASSERT_EQ(blocks_held(), 21);

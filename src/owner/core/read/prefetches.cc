@@ -8,6 +8,7 @@ constexpr Duration kLongestPrefetch = 30s;
 constexpr uint64_t kMostBytesPrefetching = 16 * kMiB;
 // As a divisor of the pool: what blocks that nobody has read yet may take from saved values.
 constexpr uint64_t kMostEvictedForPrefetches = 8;
+constexpr uint64_t kLeastBudgetWorthLookups = 64;  // Likewise a divisor.
 constexpr size_t kMostHeldCopiesReviewed = 4096;
 
 }  // namespace
@@ -19,7 +20,10 @@ void Prefetches::add(WorkerId worker, const protocol::Prefetch& request) {
   }
   Batch& batch = batches_[id] = {request};
   batch.request.deadline = std::min(request.deadline, context_.now + kLongestPrefetch);
-  batch.expiry = context_.alarms.set(batch.request.deadline, [this, worker, id] {
+  // Or in a flood each chain would have its turn just as its time ran out.
+  const Duration left = std::max(batch.request.deadline, context_.now) - context_.now;
+  const Time latest_turn = context_.now + (request.after == Digest{} ? left / 2 : left);
+  batch.expiry = context_.alarms.set(latest_turn, [this, worker, id] {
     line_.leave(worker, id);
     drop(id);
   });
@@ -82,9 +86,12 @@ uint64_t Prefetches::charge_of(const Copy& copy) const {
 }
 
 void Prefetches::begin(uint64_t id) {
-  const protocol::Prefetch& request = batches_.at(id).request;
+  Batch& batch = batches_.at(id);
+  const protocol::Prefetch& request = batch.request;
+  batch.expiry = context_.alarms.set(request.deadline, [this, id] { drop(id); });
   Run& run = run_.emplace(Run{.batch = id, .budget_bytes = budget_left()});
-  if (run.budget_bytes == 0 || (request.after != Digest{} && !lookups_.granted(request.after))) {
+  if (run.budget_bytes < context_.identity.pool_bytes / kLeastBudgetWorthLookups ||
+      (request.after != Digest{} && !lookups_.granted(request.after))) {
     return;
   }
   for (const Digest& key : request.keys) {
