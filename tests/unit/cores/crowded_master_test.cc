@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class CrowdedMaster : public testing::Test {
+ protected:
+  static constexpr size_t kFleet = 60;
+
+  void look_up(size_t host) {
+    const protocol::Read read{{}, rig_.now() + 1s, protocol::ReadMode::kProbe, 0, {Digest{7, 7}}};
+    rig_.owner(host).on_request(WorkerId{100}, read, rig_.now());
+  }
+
+  // All but the first owner speak.
+  void crowd_for(Duration span) {
+    for (const Time end = rig_.now() + span; rig_.now() < end; rig_.pass(5ms)) {
+      for (size_t host = 1; host < kFleet; ++host) {
+        look_up(host);
+      }
+    }
+  }
+
+  uint64_t call_frames() { return rig_.owner(0).links().traffic().call_frames; }
+
+  Rig rig_{kFleet};
+};
+
+TEST_F(CrowdedMaster, GetsAWriteWithTheNextLookup) {
+  crowd_for(500ms);
+  const uint64_t before = call_frames();
+  rig_.start_put({1, 1});
+  rig_.start_put({2, 2});
+  crowd_for(5ms);
+  EXPECT_EQ(call_frames(), before);
+  look_up(0);
+  rig_.pass(1ms);
+  EXPECT_EQ(call_frames(), before + 1);
+  crowd_for(100ms);
+  EXPECT_EQ(call_frames(), before + 1);
+}
+
+TEST_F(CrowdedMaster, GetsAWriteThoughNoLookupComesAndAtOnceAfterTheCrowd) {
+  crowd_for(500ms);
+  const uint64_t before = call_frames();
+  rig_.start_put({1, 1});
+  crowd_for(5ms);
+  EXPECT_EQ(call_frames(), before);
+  crowd_for(20ms);
+  EXPECT_EQ(call_frames(), before + 1);
+
+  rig_.pass(500ms);
+  rig_.start_put({2, 2});
+  rig_.pass(1ms);
+  EXPECT_EQ(call_frames(), before + 2);
+}
+
+}  // namespace
+}  // namespace poolkv
