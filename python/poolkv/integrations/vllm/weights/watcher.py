@@ -38,6 +38,8 @@ _AUDIT_SHARE = 0.005
 _MIN_AUDIT_SECONDS = 1.0
 # And this share while saves wait for one.
 _SAVING_AUDIT_SHARE = 0.05
+# A shorter pause is only the gap before a client's next request, which a check would slow down.
+_IDLE_AFTER_SECONDS = 0.025
 
 _log = logging.getLogger("vllm.poolkv")
 _by_engine: weakref.WeakValueDictionary[str, Watcher] = weakref.WeakValueDictionary()
@@ -90,7 +92,7 @@ class Watcher:
         self._writes: list[object] = []  # By rank, at the last check.
         self._is_suspect = False
         self._has_run = self._has_run_since_check = False
-        self._audit_at = self._audit_for_saves_at = 0.0
+        self._audit_at = self._audit_for_saves_at = self._computed_at = 0.0
         self._facts_before_loading = facts_before_loading
         executor.collective_rpc = self._on_call
         _by_engine[self.config.kv_transfer_config.engine_id] = self
@@ -189,6 +191,8 @@ class Watcher:
             self._rename(None)
             self._is_suspect = True
         self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)
+        if plan.total_num_scheduled_tokens:
+            self._computed_at = time.monotonic()
         return self._update(plan, *args, **kwargs)
 
     def _may_start(self, request: Any) -> bool:
@@ -215,8 +219,9 @@ class Watcher:
         if not self.quarantine.awaits_check():
             return False
         is_computing = self.scheduler.running and self.scheduler.has_unfinished_requests()
-        is_time = time.monotonic() >= self._audit_for_saves_at
-        return is_time or self.quarantine.is_urgent or not is_computing
+        now = time.monotonic()
+        is_idle = not is_computing and now >= self._computed_at + _IDLE_AFTER_SECONDS
+        return now >= self._audit_for_saves_at or self.quarantine.is_urgent or is_idle
 
     def _check_if_due(self) -> None:
         if self._is_suspect or (not self._check and time.monotonic() >= self._audit_at):
