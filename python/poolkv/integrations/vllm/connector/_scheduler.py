@@ -1,11 +1,11 @@
-"""The half in vLLM's scheduler. It decides what moves, and never waits for poolkv."""
+"""The half in vLLM's scheduler. It decides what moves, and holds up no request for another."""
 
 from __future__ import annotations
 
 import logging
 import time
 from collections.abc import Collection
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
 from itertools import filterfalse
 from typing import Any
@@ -33,6 +33,10 @@ from poolkv.integrations.vllm.connector._worker import share_saves, start_saves,
 from poolkv.integrations.vllm.weights.facts import plain
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
 
+# With nothing to compute, vLLM polls by empty steps and sleeps, which ends a wait 2 or 3 ms late.
+# So an engine whose only request waits for the store blocks instead, for at most this long a step.
+_LONE_WAIT_SECONDS = 0.01
+
 _log = logging.getLogger("vllm.poolkv")
 
 
@@ -46,7 +50,9 @@ class _Progress:
     loaded_after: int | None = None  # How often it had been preempted at its last load.
     waiting_since: dict[str, float] = field(default_factory=dict)  # For its lookup, or its load.
 
-    def found(self) -> Found | None:
+    def found(self, timeout: float = 0) -> Found | None:
+        if self.lookup and timeout:
+            wait([self.lookup], timeout)
         return self.lookup.result() if self.lookup and self.lookup.done() else None
 
 
@@ -114,11 +120,12 @@ class SchedulerSide:
         if progress.lookup is None or progress.is_admitted:
             self._look_up(progress)
         size = self._chunking.tokens
-        found = progress.found()
         # Even a request that will load nothing waits, to learn which of its chunks to save.
+        has_new_chunks = request.num_tokens // size * size > local_tokens
+        needs_answer = has_new_chunks or self._waits_for_saves(request)
+        found = progress.found(self._time_to_spare() if needs_answer else 0)
         if found is None:
-            has_new_chunks = request.num_tokens // size * size > local_tokens
-            return None if has_new_chunks or self._waits_for_saves(request) else 0
+            return None if needs_answer else 0
         self._end_wait(progress, "lookup")
         self._mark_junction(request, found, local_tokens)
         if not self._config.kv_transfer_config.is_kv_consumer or self._recall.forbids_transfers():
@@ -166,6 +173,7 @@ class SchedulerSide:
         self._admission.end_step(lambda each: each not in scheduled_tokens and self._has_load(each))
         orders, self._orders = self._orders, Orders()
         orders.keeps_partial_loads = [each.rule for each in self._chunking.groups] == [Everything()]
+        orders.seconds_to_spare = self._time_to_spare()
         orders.step = self._watcher.quarantine.steps_planned
         orders.steps_ended = self._watcher.quarantine.steps_ended
         # vLLM counts the ranks' reports, and might take one that came twice for another rank's.
@@ -248,6 +256,13 @@ class SchedulerSide:
         progress.lookup = self._lookups.begin(request, self._chunking, self._question(request))
         progress.is_admitted = False
         progress.waiting_since["lookup"] = time.monotonic()
+
+    def _time_to_spare(self) -> float:
+        """Engines that divide a model's experts step together, so none of them has any."""
+        scheduler = self._watcher.scheduler
+        is_alone = not scheduler.running and len(scheduler.requests) == 1
+        has_peers = self._config.parallel_config.data_parallel_size > 1
+        return _LONE_WAIT_SECONDS if is_alone and not has_peers else 0
 
     def _question(self, request: Any) -> Question:
         hashes = self._chunking.hashes(request)

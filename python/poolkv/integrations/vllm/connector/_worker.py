@@ -63,6 +63,8 @@ class WorkerSide:
         self._keeps_partial_loads = orders.keeps_partial_loads
         for request_id, values in orders.loads.items():
             self._loads[request_id] = self._mover.load(self.shards.to_load(values))
+        if orders.seconds_to_spare:
+            wait(self._loads.values(), orders.seconds_to_spare)
 
     def start_saves(self, saves: dict[int, list[Value]]) -> None:
         for number, values in saves.items():
