@@ -21,6 +21,7 @@ from huggingface_hub import snapshot_download
 from vllm_waits import (
     HANDOVERS,
     first_token_of_anothers_prompt,
+    first_token_of_own_prompt,
     first_token_without_hits,
     handovers_that_hit,
     throughput_without_hits,
@@ -47,6 +48,7 @@ COLUMNS = {
     "Cached, %": "cached_percent",
     "Same answers, %": "same_percent",
     "Another server's prompt: first token, ms": "anothers_prompt_ms",
+    "A plain server's own hit, ms": "own_prompt_ms",
     "No hits: first token, % of a plain server's": "no_hit_ttft_percent",
     "No hits: throughput, %": "no_hit_throughput_percent",
     f"Handovers that hit, of {HANDOVERS}": "handovers",
@@ -158,14 +160,11 @@ def waits(first: Server, second: Server, plain: Server, prefix_tokens: int) -> d
     length = prefix_tokens + SUFFIX_TOKENS
     return {
         "anothers_prompt_ms": 1e3 * first_token_of_anothers_prompt(first, second, length),
+        "own_prompt_ms": 1e3 * first_token_of_own_prompt(plain, length),
         "no_hit_ttft_percent": 100 * first_token_without_hits(first, plain),
         "no_hit_throughput_percent": 100 * throughput_without_hits(first, plain),
         "handovers": handovers_that_hit(first, second),
     }
-
-
-def describe(samples: list[float]) -> str:
-    return f"{statistics.median(samples):.1f} ({min(samples):.1f}-{max(samples):.1f})"
 
 
 def main() -> None:
@@ -195,7 +194,7 @@ def main() -> None:
 
     print("| Cache |", " | ".join(COLUMNS), "|")
     print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
-    references = []
+    references = {}
     with serving(model, common, threads=options.threads) as (plain,):
         for name in options.caches:
             with ExitStack() as stack:
@@ -203,17 +202,14 @@ def main() -> None:
                 servers = stack.enter_context(serving(model, *flags, threads=options.threads))
                 for server in [*servers, plain]:
                     server.complete([0] * options.prefix_tokens)
-                runs = [
-                    bench(model, servers, options.prompts, options.prefix_tokens, seed)
-                    | waits(*servers[:2], plain, options.prefix_tokens)
-                    for seed in range(options.runs)
-                ]
-            references = references or [run["generated_texts"] for run in runs]
-            for run, reference in zip(runs, references, strict=True):
-                same = [a == b for a, b in zip(run["generated_texts"], reference, strict=True)]
-                run["same_percent"] = 100 * statistics.mean(same)
-            cells = [describe([run[field] for run in runs]) for field in COLUMNS.values()]
-            print(f"| {name} |", " | ".join(cells), "|", flush=True)
+                for seed in range(options.runs):
+                    run = bench(model, servers, options.prompts, options.prefix_tokens, seed)
+                    run |= waits(*servers[:2], plain, options.prefix_tokens)
+                    texts = run["generated_texts"]
+                    pairs = zip(texts, references.setdefault(seed, texts), strict=True)
+                    run["same_percent"] = 100 * statistics.mean(a == b for a, b in pairs)
+                    cells = [f"{run[field]:.1f}" for field in COLUMNS.values()]
+                    print(f"| {name} |", " | ".join(cells), "|", flush=True)
 
 
 if __name__ == "__main__":

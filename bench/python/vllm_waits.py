@@ -65,6 +65,16 @@ def first_token_of_anothers_prompt(first: Server, second: Server, length: int) -
     return statistics.median(times)
 
 
+def first_token_of_own_prompt(plain: Server, length: int) -> float:
+    """In seconds. No shared cache can do better: nothing is looked up, and nothing moves."""
+    times = []
+    for _ in range(SAMPLES):
+        plain.complete(prompt := new_prompt(length), 1)
+        time.sleep(SETTLE_SECONDS)
+        times.append(_first_token(plain, prompt)[1])
+    return statistics.median(times)
+
+
 def handovers_that_hit(prefill: Server, decode: Server) -> int:
     """The decoder is asked as soon as the other answers, which is busy in half of the cases."""
     has_ended = threading.Event()
