@@ -110,7 +110,7 @@ class Engine:
         self.manager = spec.get_manager()
         self.manager.on_workers_ready()
         self.scheduler = SimpleNamespace(
-            schedule=lambda: None,
+            schedule=lambda: SimpleNamespace(total_num_scheduled_tokens=0),
             update_from_output=lambda plan: None,
             running=[],
             _handle_blocked_waiting_request=None,

@@ -91,3 +91,17 @@ def test_no_call_reaches_the_workers_while_a_check_reads_their_memory(start):
             with pytest.raises(TimeoutError):
                 sleep.result(0.2)
         assert sleep.result(PATIENCE) == ["asleep"]
+
+
+def test_a_gap_between_requests_begins_no_check_and_idleness_does(start, monkeypatch):
+    engine = start(0)
+    engine.run(prompt("from which it learns what a check costs", len(TOKENS)))
+    monkeypatch.setattr(f"{watcher_of.__module__}._IDLE_AFTER_SECONDS", float("inf"))
+    with mock.patch(f"{watcher_of.__module__}.Check") as check:
+        engine.step_until(engine.add(TOKENS).is_finished, "it is answered")
+        for _ in range(20):
+            engine.step()
+    assert not check.called
+    monkeypatch.setattr(f"{watcher_of.__module__}._IDLE_AFTER_SECONDS", 0)
+    engine.drain()
+    assert start(3).run(TOKENS) == ALL

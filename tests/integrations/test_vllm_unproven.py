@@ -21,8 +21,9 @@ def at_the_worst_times(monkeypatch):
     """Lookups are back for a request's first step, and a check comes only when it must."""
     monkeypatch.setattr(watcher, "_MIN_AUDIT_SECONDS", float("inf"))
     monkeypatch.setattr(watcher, "_SAVING_AUDIT_SHARE", 1e-9, raising=False)
+    monkeypatch.setattr(watcher, "_IDLE_AFTER_SECONDS", 0)
     found = "poolkv.integrations.vllm.connector._scheduler._Progress.found"
-    monkeypatch.setattr(found, lambda progress: progress.lookup and progress.lookup.result())
+    monkeypatch.setattr(found, lambda progress, *_: progress.lookup and progress.lookup.result())
 
 
 def test_it_loads_and_saves_beside_another_connector(start):

@@ -20,10 +20,10 @@ from vllm.v1.worker.gpu import kv_connector as runner_side
 
 import poolkv
 from engines import HASTY, PATIENT, frozen
-from harness import wait_until
+from harness import PATIENCE, wait_until
 from poolkv.integrations import _cache
 from poolkv.integrations._cache import BlockCache, Deadline
-from poolkv.integrations.vllm.connector import _lookups
+from poolkv.integrations.vllm.connector import _lookups, _scheduler
 from poolkv.integrations.vllm.connector._metrics import Recorder
 from random_model import prompt
 from vllm_engine import FULL, recurrent, windowed
@@ -115,6 +115,19 @@ def test_an_answer_that_was_held_keeps_its_log_probabilities_and_takes_no_others
 
 def loads_of(rank):
     return rank.connector._worker._loads.values()
+
+
+def test_a_lone_hit_takes_one_empty_step_and_no_other_request_waits_so(start, monkeypatch):
+    start(0).run(TOKENS)
+    engine = start(3)
+    monkeypatch.setattr(_scheduler, "_LONE_WAIT_SECONDS", PATIENCE)
+    request = engine.add(TOKENS, max_tokens=50)
+    engine.step()
+    assert request.request_id in engine.scheduler.finished_recving_kv_req_ids
+    with held_up("match"), mock.patch.object(_scheduler, "wait") as blocking:
+        engine.add(prompt("other", len(TOKENS)))
+        await_answer(engine, request)
+    assert not blocking.called
 
 
 def test_a_hit_waits_for_one_step_and_a_miss_for_none(start):
