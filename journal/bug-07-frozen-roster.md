@@ -23,12 +23,12 @@ has an owner fetch the members from the root's leader, as a *bulletin*. It is se
 A stale roster had one merit. It kept a backup from before a move from serving owners that never witnessed the move ([bug 18](bug-18-old-backups.md)). So a shard whose voters
 are not those of the bulletin's map takes the roster without its newcomers. It repairs onto the owners that it knows.
 
-`test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader` has both cases, and fails on the old daemons. `BulletinTest` and `AnOwnerCannotFenceOthersWithABulletinOfItsOwn` check
+`test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader` has both cases, and fails on the old daemons. `RelayedRosterTest` and `AnOwnerCannotFenceOthersWithARelayedRosterOfItsOwn` check
 the seal. The simulator now splits two masters from the other three, restarts an owner, and requires full health. It catches `fetch-bulletins`. With bulletins it has no reason to catch `lead-in-step`, so the unit test above is held to that.
 
 That cost two new messages, and a key in the root's state. We also weighed passing Raft's frames through a third master, which would not reach the small side of a split.
 
 **What the bulletins broke.** They were a way round the fixes for [backups of every voter](bug-60-every-voter-restored.md) and [false roots](bug-61-false-root.md). A bulletin was judged once, when it came, and by its stamps alone.
 One from a backup stayed in force after a witness had spoken, even against the true root, and fenced the holders in any shard that the master came to lead. It now carries the root's reigns too, which costs up to 8 KiB. It is judged
-anew at each poll, and a root that is in doubt gives none out. `FalseBulletinTest.ItIsDroppedOnceAWitnessHas` failed before, and `NoHistoryIsBelievedThatLacksAnEntryThoughItHasEveryStamp` checks the reigns. This was found by reading, and not shown on real processes.
+anew at each poll, and a root that is in doubt gives none out. `FalseRelayedRosterTest.ItIsDroppedOnceAWitnessHas` failed before, and `NoHistoryIsBelievedThatLacksAnEntryThoughItHasEveryChangeId` checks the reigns. This was found by reading, and not shown on real processes.
 A roster that a shard took before any witness was heard stays taken, as with any [backup](bug-18-old-backups.md).

@@ -25,6 +25,6 @@
 It keeps four of those under way to each holder. Without a limit, a whole fleet that stops would fill the line in which saves wait, and most questions would expire there.
 A holder that finds its copy bad disowns it, and gets a good one from the owner that has stayed. The switch `verify-before-leaving` turns the rule off.
 
-**Tests.** `test_an_owner_does_not_go_on_the_word_of_a_holder_that_has_not_read_its_copy`, `Departures.AHolderCountsOnlyOnceItHasReadItsCopy`, and for moves `DeparturesAfterAMove.ACachedCopyTakesAHoldersPlaceOnlyOnceItHasBeenRead`.
+**Tests.** `test_an_owner_does_not_go_on_the_word_of_a_holder_that_has_not_read_its_copy`, `GracefulStops.AHolderCountsOnlyOnceItHasReadItsCopy`, and for moves `GracefulStopsAfterAMove.ACachedCopyTakesAHoldersPlaceOnlyOnceItHasBeenRead`.
 
 **Cost.** The other holders together read as many bytes as the stopping owner has saved, R-1 times, during its drain. A copy that goes bad after that reading is [beyond any check](trusting-memory.md#what-no-check-can-do).

@@ -30,7 +30,7 @@ until its next round, so that verdict now takes two rounds (`RejoinTest`). The s
 **A lineage that forgot.** At first it kept only 32 stamps, and passed for having any that was older. A backup that made more changes of its own, before any witness reached it,
 then outranked the good disks, and gave not-found for 96 of 96 pinned values. It now keeps them all. A filter of a fixed size for the older ones would only have
 moved the line. A replacement of a master leaves four stamps, so after a hundred a beat has up to 6 KiB more; that was reckoned, and not measured.
-`test_a_backup_that_has_changed_its_members_many_times_still_stops_for_a_witness` and `AHistoryHasItsOwnStampsAndNoOthersHoweverManyChangesFollow` failed before.
+`test_a_backup_that_has_changed_its_members_many_times_still_stops_for_a_witness` and `AHistoryHasItsOwnChangeIdsAndNoOthersHoweverManyChangesFollow` failed before.
 The reverse, a backup from more than 32 changes ago, did no harm, and has a test too.
 
 **What was left, and why we thought that nothing could mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers

@@ -34,7 +34,7 @@ Afterwards, five such floods on one core changed no leader, though two of them c
 Their logs do not say why. But where most ticks are only a little late, a few lucky ones pay a small debt off, and a peer was steady from that instant. A starved leader now counts only peers that have not been kept waiting for 2 s.
 
 In the unit tests' fleet, 100 minutes of five such loads had 69 handovers before. A wait of 1 s left 8, and one of 2 s left none. To overlook ticks that left a debt under 100 ms left 4, even with a wait of 5 s.
-`AFewLuckyTicksDoNotMakeAStarvedMasterAnHeir` failed before. On real processes we could not make it happen again, in 20 floods without the fix or in 20 with it, so we cannot say that this was the cause of what the check saw.
+`AFewLuckyTicksDoNotMakeAStarvedMasterATransferTarget` failed before. On real processes we could not make it happen again, in 20 floods without the fix or in 20 with it, so we cannot say that this was the cause of what the check saw.
 The cost is that a starved leader stays for up to 2 s longer after a peer's late tick.
 
 **The fourth fix.** Under the benchmark's heavier load the real case had 161 handovers once, and 132 after hints had lightened that load again. Logged reasons showed leaders that did not count as starved at all: their consensus

@@ -12,7 +12,7 @@ a master that merely restarts with such a link down got no floor in the groups t
 **Fix.** A replica that lags says so to every master that it hears, and voters pass that on with their promises. If for 3 s a voter is in touch with a laggard and the leader is not, the
 leader lends it the group. It comes back once the laggard has caught up. See `consensus/leadership/lagging_replicas.h`.
 
-**Tests.** `LaggardTest` in node_test.cc has a restart, a missed change and a new member, with the link down each way. `test_a_master_catches_up_though_its_link_to_another_stays_down`, in
+**Tests.** `LaggingReplicaTest` in node_test.cc has a restart, a missed change and a new member, with the link down each way. `test_a_master_catches_up_though_its_link_to_another_stays_down`, in
 test_cut_links.py, fails on the old daemons. It replaces the test that ran the two seeds, since any change to a core gives those another course. The simulator now also restarts a master at one end of its cut link,
 and catches `lend-to-laggards`.
 
@@ -20,6 +20,6 @@ and catches `lend-to-laggards`.
 
 **What the fix broke.** A starved borrower gave the group back at once, as any starved leader does, and was lent it again 3 s later. In one run of the unit tests' fleet a shard changed
 leader 52 times in 90 s, and the laggard never caught up. Only a leader that cannot serve at all now leaves a laggard that its heir does not reach. So a starved one keeps
-its groups for as long as it alone can help. `AStarvedBorrowerKeepsTheGroupUntilTheLaggardHasCaughtUp` failed before.
+its groups for as long as it alone can help. `AStarvedTargetKeepsTheGroupUntilTheLaggingReplicaHasCaughtUp` failed before.
 
 A voter that gets fewer than about thirteen ticks a second speaks to the laggard too seldom to count as in touch, and is lent nothing. If no other reaches the laggard, it waits.

@@ -18,7 +18,7 @@ which the other holder was live, so both holders of a value left.
   one while two or more running owners are unready, unless `owners.replaceUnready` is set.
 
 **Tests.** `test_all_owners_may_be_stopped_at_once_for_an_upgrade` and `test_all_owners_may_be_stopped_at_once_while_the_masters_are_away`, which fail on the
-daemons of d6e4290; `Departures.*`; and `test_an_upgrade_that_replaces_all_owners_at_once_loses_no_value`, with Kubernetes' real controller.
+daemons of d6e4290; `GracefulStops.*`; and `test_an_upgrade_that_replaces_all_owners_at_once_loses_no_value`, with Kubernetes' real controller.
 
 **Cost.** After `helm uninstall` the last owners stay until their pods are deleted with `--now`. If all owners are stopped and the oldest has
 a last copy, as it always does with R = 1, all may wait until a person adds a node or gives one of them up.

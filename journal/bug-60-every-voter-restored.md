@@ -19,10 +19,10 @@ false entries for its own, since no stamp told them apart. On real processes the
 would also have had every later reign, and so passed for sound. Now each reign's checksum covers the one before. And a leader checks what each
 follower says it has applied: one that it refutes gets a snapshot, but only once an owner has seen what that follower lacks, so that a false leader overwrites no good disk.
 `test_one_good_disk_among_backups_that_have_gone_on_replaces_their_state` failed before. The unit tests are `OneGoodDiskThatIsPutBack…`, `AGoodDiskIsNotOverwritten…` and two of
-`ChronicleTest`, and the switch is `refute-false-past`. Each beat has 57 bytes more. If the false log has the later term, the group stays stopped until [most good disks are back](bug-84-one-backup-stops-the-rest.md).
+`CommitHistoryTest`, and the switch is `refute-false-past`. Each beat has 57 bytes more. If the false log has the later term, the group stays stopped until [most good disks are back](bug-84-one-backup-stops-the-rest.md).
 
 **Tests.** `test_backups_of_every_master_stop_until_the_good_disks_are_back`, `test_the_backup_of_the_only_master_can_be_reset`,
-`ChronicleTest`, and `poolkv-sim --backups`, with the sabotage switch `witness-commits`.
+`CommitHistoryTest`, and `poolkv-sim --backups`, with the sabotage switch `witness-commits`.
 
 **The cost.** The wire and the snapshots' header changed. Each `Decided`, `Renewed` and `FleetUpdate` has 32 bytes more, and an owner tells
 every master 64 bytes for each group after each change of leader. Such a fleet now stops until the right disks are back, or until `poolkv reset`.

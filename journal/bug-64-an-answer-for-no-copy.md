@@ -16,7 +16,7 @@ missed the news of a move left on the word of the former holder.
   on the word of a former holder which has missed it too.
 - An owner asks only those that its copies name. Before, an older owner that could not go made every other stopping owner forget its answers five times a second.
 
-**Tests.** `test_an_owner_stays_if_the_other_copy_has_gone_bad_while_the_masters_are_away`; `Departures.AHolderWhose*` and `DeparturesAfterAMove.*`.
+**Tests.** `test_an_owner_stays_if_the_other_copy_has_gone_bad_while_the_masters_are_away`; `GracefulStops.AHolderWhose*` and `GracefulStopsAfterAMove.*`.
 
 **Cost.** Both notes are longer. An owner asks about 32,768 slots five times a second, so one with a million values needs six seconds before it can go with
 any of them unmoved. Its drain goes on meanwhile.

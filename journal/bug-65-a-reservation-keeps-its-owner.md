@@ -11,6 +11,6 @@ itself for such a put, and a reservation has no writer at all.
 
 **Fix.** A copy that belongs to no write awaits no record. The slot ends with its owner, and its commit is refused, as after any restart.
 
-**Tests.** `test_a_slot_that_is_never_committed_does_not_keep_its_owner` and `Departures.AReservationThatIsNeverCommittedKeepsNoOwner`.
+**Tests.** `test_a_slot_that_is_never_committed_does_not_keep_its_owner` and `GracefulStops.AReservationThatIsNeverCommittedKeepsNoOwner`.
 
 **Cost.** None. An open slot still has until the `--drain-timeout` to be committed.

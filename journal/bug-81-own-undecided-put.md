@@ -22,7 +22,7 @@ the end of the value's put, could make a cache of a copy whose `Adopt` was still
 
 A leader sends the record before each decision, so a copy is saved by the time that its offer ends.
 
-**Tests.** `test_an_owner_stays_with_the_only_copy_of_its_own_undecided_put`, and in `Departures`, those of an owner's own put and of its repairs.
+**Tests.** `test_an_owner_stays_with_the_only_copy_of_its_own_undecided_put`, and in `GracefulStops`, those of an owner's own put and of its repairs.
 
 **Cost.** While the masters are away, an owner whose own put is undecided stays beyond its `--drain-timeout`, whatever R is, as the put's other holders already did.
 A second signal still ends it. The bytes of a repair that a stop interrupts are fetched again by another owner.

@@ -17,7 +17,7 @@ No rule of the lease has changed, and there is no new reason to hand over.
 **Also weighed.** A record at the leader is lost when another master wins the election. Raft's own order to take over never reaches an heir whose disk is too slow to catch up.
 A stricter limit on a backer's syncs would mend only this cause.
 
-**Tests.** In partial_cuts_test.cc, `AnHeirWhoseVotesComeTooLateIsTriedEverMoreSeldom` and `AnHeirThatCatchesUpTooLateIsTriedEverMoreSeldom` fail without the fix: they count 34 and 20 handovers in a minute,
+**Tests.** In partial_cuts_test.cc, `ATransferTargetWhoseVotesComeTooLateIsTriedEverMoreSeldom` and `ATransferTargetThatCatchesUpTooLateIsTriedEverMoreSeldom` fail without the fix: they count 34 and 20 handovers in a minute,
 and 2 and 4 with it. The sabotage switch is `rest-failed-heirs`. No model has the rule, since it only chooses among safe handovers.
 Two more tests there see to it that a leader which must go still gets an heir. On real processes, with the slow disk, no call failed any more, and no key waited for over 0.8 s.
 With 48 shards there were 48 changes of leader in the first 30 s, and none in the next minute. Three masters, one with a slow disk, behave as they did before: that one was held down already.

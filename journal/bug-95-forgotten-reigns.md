@@ -13,7 +13,7 @@ just because that has forgotten. So that a true history all but never stops for 
 **What we did not do.** To keep them all, like stamps, would never stop a true history. But stamps come only with the operator's orders, while leaders can change for ever, and the list is in
 every snapshot's header.
 
-**Tests.** `BackupsTest.AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOfLeadersSince`, `ChronicleTest.ALongHistoryVouchesForItsLatestReignsAndNeverForThoseOfAnother`
+**Tests.** `BackupsTest.AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOfLeadersSince`, `CommitHistoryTest.ALongHistoryVouchesForItsLatestTermSpansAndNeverForThoseOfAnother`
 and rule 2 of `backups.pml`. The sabotage switch is `doubt-forgotten`. The case on real processes takes over seven minutes, and was run by hand before and after the fix.
 
 **The cost.** The snapshots' header and the bulletins changed, and can each have up to 256 KiB of reigns. An owner that is cut off or paused while one group has 8,192 leaders that write, with no change

@@ -107,7 +107,7 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 
 | At 4dea12d | Why it went | Now |
 |---|---|---|
-| All of `ResetTest` and `InquestTest`; `ForgedOrdersTest.NoResetIsObeyedWhileAnOwnerOfAnotherFleetIsOrphaned`; `Reset.DoesNotLetAnOperatorChooseTheSecret`; `Allegiance.AnOwnerIsNotOrphanedByAResetThatWasInterrupted`; `EventFeedTest`'s `AResetIsToldOnlyOnceItsGroupGoesOn` and `AResetThatTurnsOutVoidIsNeverTold`; `FleetStatus`'s `AResetNumbersOwnersAfterAllEarlierOnesThoughTheRootListsNone` and `ASurvivingVoterIsAmongThoseOfAResetWhereverTheMapPutsTheGroup`; the three `OrdersTest.NoResetPassesOver…` | No reset is planned or obeyed. | `GateTest.TheNetworkCarriesNoOrderToRecoverOrToReset`. `PastResetTest` reads what 0.1's resets left on a disk. |
+| All of `ResetTest` and `InquestTest`; `ForgedOrdersTest.NoResetIsObeyedWhileAnOwnerOfAnotherFleetIsOrphaned`; `Reset.DoesNotLetAnOperatorChooseTheSecret`; `FleetSelector.AnOwnerIsNotOrphanedByAResetThatWasInterrupted`; `EventFeedTest`'s `AResetIsToldOnlyOnceItsGroupGoesOn` and `AResetThatTurnsOutVoidIsNeverTold`; `FleetStatus`'s `AResetNumbersOwnersAfterAllEarlierOnesThoughTheRootListsNone` and `ASurvivingVoterIsAmongThoseOfAResetWhereverTheMapPutsTheGroup`; the three `OrdersTest.NoResetPassesOver…` | No reset is planned or obeyed. | `GateTest.TheNetworkCarriesNoOrderToRecoverOrToReset`. `PastResetTest` reads what 0.1's resets left on a disk. |
 | `OrdersTest`'s `APredecessorCanBeGivenUpWhileItsSuccessorAnswers`, `AVoterThatTheRootHasForgottenIsGivenUpByItsNameOrItsLabel`, `NoOrderPassesOverADiskThatAnOwnerHears`, `NoOrderPassesOverAMasterThatOnlyTheOwnersKnow`, `NoRecoveryPassesOverAMasterThatMayHaveGainedAVoteUnseen` and `NoRecoveryPassesOverAMasterThatOnlyTheOperatorKnows`; `ForgedOrdersTest.NoVoterIsGivenUpWhileAnOwnerHearsAMasterThatTheOrderLeavesOut` | The master judges an order, not the tool. | `AbsencesTest` has each case. |
 | `OrdersTest`'s `AnEmptyDiskCallsForAnOrderThatTheToolTakes` and `AMasterThatIsAddedAgainOnItsOldDiskMayBeNamedAsALogAdvises` | An empty disk calls for no order, and one class both advises and judges. | `AbsencesTest.TheOrderThatIsAdvisedIsTaken` |
 | `OrdersTest`'s `NoOrderPassesOverAnOwnerThatIsNeitherHeardNorNamed`, `AnOwnerThatReachesOnlyAnEmptyDiskIsNotHeard` and `AnOwnerThatHasGoneOnToAnotherFleetIsNotHeard`; `ForgedOrdersTest.NoVoterIsGivenUpWhileNoOwnerReachesTheMaster` | Each master calls its own owners, order or no order. | `RollCallOfOwners`, `RollCallTest`, `test_an_owner_that_reaches_only_an_empty_disk_does_not_count_as_heard`, `test_a_master_that_has_missed_a_founding_cannot_empty_the_new_fleet` |
@@ -124,7 +124,7 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | `test_sigterm_has_a_deadline_without_masters` | `test_sigterm_waits_for_masters_only_while_the_owner_holds_values` |
 | test_bad_copies.py | Its owners trust their memory. Otherwise a view would find each bad copy before the scrub or the transfer under test. |
 | The engines' tests that hid a write behind `.data` | That is counted now, so they write through NumPy, which nothing counts. |
-| `Greeting.OfAnotherVersionNamesBoth` | `Greeting.OfALaterReleaseIsUnderstood`, since [formats roll](rolling-formats.md) |
+| `Handshake.OfAnotherVersionNamesBoth` | `Handshake.OfALaterReleaseIsUnderstood`, since [formats roll](rolling-formats.md) |
 
 ## A second reading
 

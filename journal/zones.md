@@ -24,7 +24,7 @@ The alternatives were reasoned about, and not built.
 - The simulator's `--zones` found reads of 850 ms in 2 seeds of 60. A fetch goes back and forth between its first two sources, and with three copies in two zones both may be dead. The second is now from another zone.
 - That run first made 200 reads a second, and failed in 4 seeds of 400 with a p99 of 27 ms. Each host waits 25 ms at its first ask of each dead relay, and five such were a hundredth of its remote reads.
   It now makes 1,000. So a fleet with very few reads can miss the aim by those alone.
-- `DeparturesAfterAMove` passed only if the lot gave the second copy to the owner that also read it. It now waits until the holder has heard of its copy.
+- `GracefulStopsAfterAMove` passed only if the lot gave the second copy to the owner that also read it. It now waits until the holder has heard of its copy.
 
 ## Figures
 

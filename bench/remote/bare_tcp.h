@@ -35,7 +35,6 @@ class BareTcp {
   Duration copy(uint64_t bytes, unsigned streams, Sending sending);
   Duration round_trip();
 
-  pid_t source_pid() const { return source_.pid(); }
 
  private:
   struct Order {

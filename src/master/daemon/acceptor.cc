@@ -10,7 +10,7 @@ Acceptor::Acceptor(const std::string& name, Format oldest, const net::Credential
       links_(loop_, {net::Role::kMaster, name, {.oldest = oldest}}, credentials, *this) {
   links_.accept_from(std::move(socket));
   thread_ = std::jthread([this] {
-    pthread_setname_np(pthread_self(), "reception");
+    pthread_setname_np(pthread_self(), "acceptor");
     loop_.run();
   });
 }
