@@ -183,7 +183,11 @@ class Engine:
             plan = self.scheduler.schedule()
             self._in_flight.append((plan, self._execute(plan)))
         if len(self._in_flight) >= (self._depth if has_work else 1):
-            return self.scheduler.update_from_output(*self._in_flight.popleft())
+            plan, output = self._in_flight.popleft()
+            answers = self.scheduler.update_from_output(plan, output)
+            if self._config.speculative_config and self._depth == 1:  # Or vLLM makes them up.
+                self._guess(output)
+            return answers
         return {}
 
     def step_until(self, condition, what):
