@@ -69,6 +69,25 @@ Json describe(const std::map<GroupId, uint64_t>& sequences) {
   return by_group;
 }
 
+Json describe(const std::vector<protocol::NamespaceStatus>& namespaces) {
+  const auto quota = [](uint64_t bytes) {
+    return bytes == protocol::kNoQuota ? Json() : Json(bytes);
+  };
+  Json list = Json::array();
+  for (const auto& [entry, usage, hits, misses, is_known_to_owners] : namespaces) {
+    list.push_back({{"name", entry.name},
+                    {"values", usage.values},
+                    {"bytes", usage.bytes},
+                    {"charged_bytes", usage.charged_bytes},
+                    {"pinned_bytes", usage.pinned_bytes},
+                    {"quota", quota(entry.quota)},
+                    {"pin_quota", quota(entry.pin_quota)},
+                    {"hits", hits},
+                    {"misses", misses}});
+  }
+  return list;
+}
+
 Json masters_of(const FleetStatus& status) {
   Json list = Json::array();
   for (const MasterSummary& master : status.masters) {
@@ -133,9 +152,14 @@ std::string to_json(const FleetStatus& status) {
       {"lost_groups", status.lost_groups},
       {"roll_call", roll_calls_of(status)},
       {"latest_events", describe(status.latest_events)},
+      {"namespaces", describe(status.namespaces)},
       {"masters", masters_of(status)},
       {"owners", owners_of(status)}};
   return text_of(json, 2);
+}
+
+std::string to_json(const std::vector<protocol::NamespaceStatus>& namespaces) {
+  return text_of(describe(namespaces), 2);
 }
 
 std::string to_json(const EventOrGap& item) {

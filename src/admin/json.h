@@ -7,6 +7,7 @@
 namespace poolkv::admin {
 
 std::string to_json(const FleetStatus& status);
+std::string to_json(const std::vector<protocol::NamespaceStatus>& namespaces);
 std::string to_json(const EventOrGap& item);
 
 }  // namespace poolkv::admin

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/namespaces.h"
 #include "admin/recovery.h"
 #include "base/master_id.h"
 
@@ -376,6 +377,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
       answers, {}, [](const auto& answer) { return std::pair(answer.leads_root, answer.version); });
   FleetStatus status{.settings = newest.settings,
                      .owners = newest.owners,
+                     .namespaces = sum_namespaces(newest, answers),
                      .foreign_masters = std::move(foreign_masters),
                      .root_has_leader = newest.leads_root};
   sum_copies(answers, status.owners);

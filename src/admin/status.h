@@ -40,6 +40,7 @@ struct FleetStatus {
   protocol::Settings settings;
   std::vector<MasterSummary> masters;
   std::vector<protocol::OwnerStatus> owners;
+  std::vector<protocol::NamespaceStatus> namespaces;
   std::set<std::string> foreign_masters;  // Of another fleet. They count for nothing else here.
   std::set<std::string> masters_at_odds;  // Pairs that refuse each other's cluster ids.
   std::set<std::string> foreign_owners;

@@ -5,5 +5,5 @@ target_link_libraries(poolkv_local PUBLIC poolkv_admin poolkv_client_static
 
 add_executable(poolkv
   cluster_commands.cc key_commands.cc main.cc member_commands.cc recovery_commands.cc status_text.cc watch_commands.cc
-  upgrade_commands.cc with_fleet.cc)
+  namespace_commands.cc upgrade_commands.cc with_fleet.cc)
 target_link_libraries(poolkv PRIVATE poolkv_local nlohmann_json::nlohmann_json)

@@ -1,7 +1,7 @@
 // The tool's commands. Each declares its flags, parses its arguments and returns its exit status.
 #pragma once
 
-#include "admin/session.h"
+#include "admin/status.h"
 #include "service/flags.h"
 
 namespace poolkv::cli {
@@ -35,6 +35,9 @@ int remove_owner(Flags& flags, const Arguments& arguments);
 int add_master(Flags& flags, const Arguments& arguments);
 int remove_master(Flags& flags, const Arguments& arguments);
 
+// namespace_commands.cc
+int namespaces(Flags& flags, const Arguments& arguments);
+
 // recovery_commands.cc
 int recover(Flags& flags, const Arguments& arguments);
 int reset(Flags& flags, const Arguments& arguments);
@@ -64,5 +67,8 @@ class FleetFlags {
 // For the commands that talk to the masters: adds those flags, parses, and runs `body`.
 int with_fleet(Flags& flags, const Arguments& arguments,
                const std::function<Result<>(const admin::Access&)>& body);
+
+// Owners report at intervals. What was done just before this call shows all the same.
+Result<admin::FleetStatus> fetch_fresh_status(const admin::Access& access, Duration patience);
 
 }  // namespace poolkv::cli

@@ -23,6 +23,7 @@ constexpr Command kCommands[] = {
     {"status", "Show the fleet's health, fill and hit ratio", status},
     {"wait", "Wait until the fleet is healthy, and a node is live", wait},
     {"events", "Follow evictions, losses, fences and repairs, as JSON lines", events},
+    {"namespace", "List the namespaces, or clear, remove or bound one", namespaces},
     {"upgrade", "Show how far a rolling upgrade has come, or finish it", upgrade},
     {"drain", "Move an owner's values away, so that it can leave", drain},
     {"remove", "Fence an owner that is gone for good", remove_owner},

@@ -29,7 +29,7 @@ std::string lay_out(const Table& table) {
       widths[column] = std::max(widths[column], row[column].size());
     }
   }
-  std::string text = "\n";
+  std::string text;
   for (const auto& row : table) {
     for (size_t column = 0; column + 1 < row.size(); ++column) {
       text += fmt::format("{:<{}}  ", row[column], widths[column]);
@@ -134,10 +134,29 @@ std::string owners(const admin::FleetStatus& status) {
   return lay_out(with_zones(table, zones));
 }
 
+std::string quota_text(uint64_t used, uint64_t quota) {
+  return quota == protocol::kNoQuota ? "-" : format_size(quota) + (used > quota ? " (over)" : "");
+}
+
 }  // namespace
 
+// In quotes, since a name may be empty, or have spaces.
+std::string namespaces_text(const std::vector<protocol::NamespaceStatus>& namespaces) {
+  Table table = {
+      {"NAMESPACE", "VALUES", "BYTES", "QUOTA", "PINNED", "PIN QUOTA", "HITS", "HIT RATIO"}};
+  for (const auto& [entry, usage, hits, misses, is_known_to_owners] : namespaces) {
+    table.push_back({fmt::format("{:?}", entry.name), std::to_string(usage.values),
+                     format_size(usage.bytes), quota_text(usage.charged_bytes, entry.quota),
+                     format_size(usage.pinned_bytes),
+                     quota_text(usage.pinned_bytes, entry.pin_quota), std::to_string(hits),
+                     share(hits, hits + misses)});
+  }
+  return lay_out(table);
+}
+
 std::string status_text(const admin::FleetStatus& status) {
-  return verdict(status) + totals(status) + masters(status) + owners(status);
+  return fmt::format("{}\n{}\n{}\n{}\n{}", verdict(status), totals(status),
+                     namespaces_text(status.namespaces), masters(status), owners(status));
 }
 
 }  // namespace poolkv::cli

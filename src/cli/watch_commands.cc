@@ -45,6 +45,11 @@ Result<> check_health(const admin::Access& access, const std::string& name, Time
 
 }  // namespace
 
+Result<admin::FleetStatus> fetch_fresh_status(const admin::Access& access, Duration patience) {
+  std::this_thread::sleep_for(protocol::kRenewalInterval * 5 / 4);
+  return admin::fetch_status(access, patience);
+}
+
 int status(Flags& flags, const Arguments& arguments) {
   // Gives output that a program can read; there is no gain to measure, and no journal entry. Off,
   // since people read the status more often. Turn it on in a script.
@@ -53,9 +58,7 @@ int status(Flags& flags, const Arguments& arguments) {
   flags.add("--json", json, "print JSON");
   flags.add("--timeout", patience, "how long to wait for every shard's leader");
   return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
-    // Owners report at intervals. What was done just before this command should show.
-    std::this_thread::sleep_for(protocol::kRenewalInterval * 5 / 4);
-    const Result<admin::FleetStatus> status = admin::fetch_status(access, patience);
+    const Result<admin::FleetStatus> status = fetch_fresh_status(access, patience);
     if (!status) {
       return status.error();
     }

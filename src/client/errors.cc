@@ -121,6 +121,10 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
       return refused(
           "the key has a value, but not all of its holders could show a good copy in time; try "
           "again once it is repaired (see `poolkv status`), or replace it with a plain put");
+    case kOverPinQuota:
+      return refused(
+          "the value would take its namespace over its pin quota; delete pinned values, or raise "
+          "the quota with `poolkv namespace set`");
     case kTimedOut:
       return refused("the write timed out before it could be committed; try again");
     case kOverloaded:

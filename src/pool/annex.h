@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -22,6 +23,16 @@ struct Annex {
   std::atomic<Duration> save_wait{};        // For which a save would stand in line now.
   // By namespace: the index may still show values that a clear has ended, so ask the owner.
   std::array<std::atomic<bool>, protocol::kMaxNamespaces> hits_suspended{};
+  // For a namespace with a line of its own: one more than its `save_wait`, in milliseconds.
+  alignas(64) std::array<std::atomic<uint16_t>, protocol::kMaxNamespaces> own_save_waits{};
+
+  Duration save_wait_of(protocol::NamespaceId id) const {
+    const uint16_t own = own_save_waits.at(raw(id));
+    return own == 0 ? save_wait.load() : (own - 1) * 1ms;
+  }
+  void set_own_save_wait(protocol::NamespaceId id, std::optional<Duration> wait) {
+    own_save_waits.at(raw(id)) = wait ? std::min<int64_t>(*wait / 1ms + 1, UINT16_MAX) : 0;
+  }
 };
 
 inline constexpr uint64_t kAnnexBytes = 4 * kKiB;

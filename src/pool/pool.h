@@ -42,6 +42,9 @@ class Pool final : public SharedIndexWriter {
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override;
   void show_fences(uint64_t count) override { annex().fences = count; }
   void show_save_wait(Duration wait) override { annex().save_wait = wait; }
+  void show_own_save_wait(protocol::NamespaceId id, std::optional<Duration> wait) override {
+    annex().set_own_save_wait(id, wait);
+  }
   void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
     annex().hits_suspended.at(raw(id)) = is_suspended;
   }

@@ -58,6 +58,8 @@ class SharedIndexWriter {
   virtual void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) = 0;
   virtual void show_fences(uint64_t count) = 0;
   virtual void show_save_wait(Duration wait) = 0;
+  // Empty if the namespace has no line of its own.
+  virtual void show_own_save_wait(protocol::NamespaceId id, std::optional<Duration> wait) = 0;
   virtual void suspend_hits(protocol::NamespaceId id, bool is_suspended) = 0;
 
   // Takes a read lease in a worker's name. The worker releases it like any other.

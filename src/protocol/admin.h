@@ -33,12 +33,14 @@ enum class Action : uint8_t {
   kFinishUpgrade,  // Raises the fleet's format to the newest, if every node speaks that.
   kClearNamespace,
   kRemoveNamespace,  // Clears it, and frees its id.
+  kSetQuotas,
 };
 
 constexpr auto later_values(Action /*any*/) {
   return std::to_array<LaterValue<Action>>({{Action::kFinishUpgrade, Format::k11},
                                             {Action::kClearNamespace, Format::k11},
-                                            {Action::kRemoveNamespace, Format::k11}});
+                                            {Action::kRemoveNamespace, Format::k11},
+                                            {Action::kSetQuotas, Format::k11}});
 }
 
 // To the root's leader. Answered with an OrderResult once it is committed.
@@ -47,6 +49,7 @@ struct Order {
   std::string name;
   std::string address;  // Of a new master.
   uint64_t nonce = 0;   // If it is not zero, a second copy does nothing, and is answered alike.
+  Since<Format::k11, QuotaChange> quota_change;
 };
 
 struct OrderResult {
@@ -141,6 +144,7 @@ struct MasterStatus {
   // The linked masters that have another history of some group.
   HintSince<Format::k11, std::vector<std::string>> rivals;
   HintSince<Format::k11, std::string> zone;
+  HintSince<Format::k11, std::vector<NamespaceStatus>> namespaces;  // By id.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

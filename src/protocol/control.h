@@ -73,9 +73,9 @@ struct Leading {
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
                               Recover, Reset, CheckIn, QuorumLookup, AskRelayedRoster,
-                              SealedRelayedRoster, ProbeChain, NamespaceRequest>;
+                              SealedRelayedRoster, ProbeChain, NamespaceRequest, ClaimPins>;
 using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
                                 OrderResult, CheckInReply, QuorumAnswer, AskRelayedRoster,
-                                SealedRelayedRoster, ChainProbed, NamespaceReply>;
+                                SealedRelayedRoster, ChainProbed, NamespaceReply, PinVerdicts>;
 
 }  // namespace poolkv::protocol

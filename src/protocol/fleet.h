@@ -12,7 +12,7 @@
 #include "base/format.h"
 #include "base/ids.h"
 #include "consensus/recovery/commit_history.h"
-#include "protocol/namespaces.h"
+#include "protocol/quotas.h"
 #include "protocol/reclaim.h"
 #include "protocol/reuse.h"
 
@@ -153,6 +153,7 @@ struct Heartbeat {
   OwnerReport report;  // Its incarnation is zero until the owner has registered.
   ReuseCounts reuse;
   Time echo;  // The stamp of the latest FleetUpdate, which proves that the owner ran after that.
+  HintSince<Format::k11, std::vector<NamespaceReads>> reads;
 };
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
@@ -173,6 +174,7 @@ struct FleetUpdate {
   TermSpan term_span;                                     // Only for a member.
   Since<Format::k11, Format> format;                      // The fleet's.
   Since<Format::k11, std::vector<Namespace>> namespaces;  // Those that have changed, too.
+  HintSince<Format::k11, QuotaPlan> quotas;
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that

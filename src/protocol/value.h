@@ -84,6 +84,12 @@ enum class WriteOutcome : uint8_t {
   kBytesChanged,  // The slot no longer matched its checksum when it was to be copied.
   kKeyTaken,      // From a shard: it has left a value in place, whose copies it cannot vouch for.
   kUnverified,    // An `if_absent` put could neither verify the value that is there nor replace it.
+  kOverPinQuota,
 };
+
+constexpr auto later_values(WriteOutcome /*any*/) {
+  return std::to_array<LaterValue<WriteOutcome>>(
+      {{WriteOutcome::kOverPinQuota, Format::k11, WriteOutcome::kPoolFull}});
+}
 
 }  // namespace poolkv::protocol

@@ -7,7 +7,7 @@ add_executable(poolkv-sim backups.cc clears.cc graceful_stops.cc direct_reads.cc
                           master_process.cc
                           nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
-                          simulation.cc upgrade.cc worker.cc world.cc zones.cc)
+                          quotas.cc simulation.cc upgrade.cc worker.cc world.cc zones.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -56,6 +56,7 @@ elseif(POOLKV_SANITIZE)
 else()
   add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
   add_test(NAME sim_upgrade COMMAND poolkv-sim --upgrade --seeds 200)
+  add_test(NAME sim_quotas COMMAND poolkv-sim --quotas --kept-pools --seeds 60)
   add_test(NAME sim_zones COMMAND poolkv-sim --zones --seeds 30)
   add_test(NAME sim_zones_upgrade COMMAND poolkv-sim --zones --upgrade --seeds 10)
   add_test(NAME sim_overload COMMAND poolkv-sim --overload --seeds 40)

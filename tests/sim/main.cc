@@ -39,6 +39,9 @@ struct Options {
   // Adds the loss of a zone to the usual run. Off, since its fleets are larger and slower to run.
   // Turn it on after a change to placement or repair. See journal/zones.md.
   bool zones = false;
+  // Shows that a flood spares a tenant within its quota, before a run with clears. Off, since pins
+  // are then mostly refused. Turn it on after a change to eviction. See journal/quotas.md.
+  bool quotas = false;
   // Puts half of the keys into a named namespace, and has workers clear both. Off, since pools are
   // then seldom full. Turn it on after a change to grants or tombstones. See journal/namespaces.md.
   bool clears = false;
@@ -110,6 +113,9 @@ class Campaign {
     if (options_.upgrade) {
       return simulation.run_with_upgrade();
     }
+    if (options_.quotas) {
+      return simulation.run_with_quotas();
+    }
     if (options_.backups) {
       return simulation.run_with_backups();
     }
@@ -162,6 +168,7 @@ int main(int argc, char** argv) {
   app.add_flag("--backups", options.backups,
                "Restore backups that can elect, in place of any fault");
   app.add_flag("--kept-pools", options.kept_pools, "Let the pools outlive their owners");
+  app.add_flag("--quotas", options.quotas, "Set quotas, and begin with a flood");
   app.add_flag("--zones", options.zones, "Put the owners in zones, and lose one");
   app.add_flag("--clears", options.clears, "Use two namespaces, and clear them");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");

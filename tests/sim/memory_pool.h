@@ -59,6 +59,8 @@ class MemoryPool : public pool::SharedIndexWriter {
   }
   void show_fences(uint64_t count) override { fences_ = count; }
   void lend(WorkerId worker, SlotId slot) override { kept_->leases.emplace(slot, worker); }
+  void show_own_save_wait(protocol::NamespaceId /*id*/, std::optional<Duration> /*wait*/) override {
+  }
   void show_save_wait(Duration /*wait*/) override {}
   void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
     suspended_[raw(id)] = is_suspended;

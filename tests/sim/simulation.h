@@ -21,6 +21,8 @@ class Simulation {
   const World& run_with_backups();
   // Or the fleet was founded in an older format, and its upgrade is finished amid the faults.
   const World& run_with_upgrade();
+  // Or a tenant first floods and pins, and its quotas then stay through the faults.
+  const World& run_with_quotas();
 
  private:
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
@@ -77,6 +79,12 @@ class Simulation {
   void lose_a_zone();
   std::string what_shares_a_zone();
   Duration p99_outside(const std::string& zone);
+
+  // quotas.cc
+  void set_quotas(const std::string& name, const protocol::QuotaChange& change);
+  void flood_for(Duration span, const std::set<Digest>& spared);
+  bool is_usage_estimated() const;
+  uint64_t pinned_bytes() const;
 
   // upgrade.cc
   void finish_upgrade();

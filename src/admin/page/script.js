@@ -167,6 +167,25 @@ function showNodes(status) {
   );
 }
 
+function showNamespaces(status) {
+  const quota = (used, limit) =>
+    limit === null ? "–" : `${size(limit)}${used > limit ? " (over)" : ""}`;
+  const rows = [...status.namespaces]
+    .sort((a, b) => b.bytes - a.bytes)
+    .map((space) => [
+      space.name || element("i", "quiet", "default"),
+      count(space.values),
+      size(space.bytes),
+      quota(space.charged_bytes, space.quota),
+      size(space.pinned_bytes),
+      quota(space.pinned_bytes, space.pin_quota),
+      count(space.hits),
+      percent(space.hits / (space.hits + space.misses)),
+    ]);
+  const headings = ["Name", "Values", "Bytes", "Quota", "Pinned", "Pin quota", "Hits", "Hit ratio"];
+  showTable("namespaces", headings, rows);
+}
+
 function showVerdict(text, problems, warnings = []) {
   byId("verdict").textContent = text;
   byId("verdict").className = problems.length === 0 ? "good" : "bad";
@@ -189,6 +208,7 @@ function show(status) {
     (status.fleet ? ` · fleet ${status.fleet}` : "");
   showTiles(status, ratesBetween(recent[0] ?? status, status));
   showNodes(status);
+  showNamespaces(status);
 }
 
 async function poll() {

@@ -43,6 +43,7 @@ class alignas(64) Attachment {
   Result<> open_namespace(const std::string& name, Deadline& deadline);
 
   const Limits& limits() const { return limits_; }
+  Duration save_wait() const { return annex_->save_wait_of(namespace_); }
   Digest digest(Key key) const { return digest_of(key, settings_.secret); }
   uint64_t budget_left(uint64_t overdraft) const;
 

@@ -242,7 +242,7 @@ Result<Timeout> Client::save_wait(Timeout timeout) {
   if (!owner) {
     return owner.error();
   }
-  return (*owner)->annex().save_wait.load();
+  return (*owner)->save_wait();
 }
 
 Result<Slot> Client::reserve(Key key, size_t size, Timeout timeout) {

@@ -24,6 +24,9 @@ add_library(poolkv_master_core STATIC
   shard_leader/repairer.cc
   membership/order_checks.cc
   membership/owner_links.cc
+  quotas/pin_ledger.cc
+  quotas/quota_keeper.cc
+  quotas/usage_counter.cc
   retention/retention_solver.cc
   retention/retention_planner.cc
   retention/reuse_evidence.cc

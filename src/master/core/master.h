@@ -6,6 +6,7 @@
 
 #include "master/core/frontend/frontend.h"
 #include "master/core/membership/root.h"
+#include "master/core/quotas/usage_counter.h"
 #include "master/core/shard.h"
 
 namespace poolkv::master {
@@ -80,6 +81,7 @@ class Master : public consensus::Application {
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   std::vector<std::string> claimants(Time now) const;
+  void count_usage(Time now);
   void follow_shard_map();
 
   std::string name_;
@@ -100,6 +102,7 @@ class Master : public consensus::Application {
   std::vector<protocol::MasterInfo> listed_;
   std::vector<MasterId> excused_;
   std::string ignored_order_;
+  UsageCounter usage_counter_;
   Ticker shard_ticks_{20ms};
   Ticker reach_reports_{100ms};
   Time last_round_;

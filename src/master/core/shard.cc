@@ -71,6 +71,12 @@ void Shard::ask_for_report() {
   call_writer();
 }
 
+void Shard::ask_for_count() {
+  ++counts_asked_;
+  backlog_.add_job(Backlog::Count{});
+  call_writer();
+}
+
 void Shard::clear() {
   follow();
   on_voter_view({});

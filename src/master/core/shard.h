@@ -47,6 +47,12 @@ class Shard : public consensus::StateMachine {
   std::shared_ptr<const ShardReport> report() const { return writer_.report(); }
   void ask_for_report();
   bool has_reported() const { return writer_.reports_asked_and_made() == reports_asked_; }
+  // Of what each namespace has, after all that has been committed here. A follower counts too.
+  void ask_for_count();
+  bool has_counted() const { return writer_.counts_made() == counts_asked_; }
+  void add_usage(std::vector<protocol::NamespaceUsage>& sums) const {
+    writer_.add_counted_usage(sums);
+  }
   uint64_t events() const { return writer_.events(); }
   // Makes it as new. It is never destroyed instead, since a link thread may have just found it.
   void clear();
@@ -82,6 +88,7 @@ class Shard : public consensus::StateMachine {
   std::shared_ptr<Tenure> tenure_;
   MembershipHistory membership_history_;
   uint64_t reports_asked_ = 0;
+  uint64_t counts_asked_ = 0;
   Ticker reminders_{1ms};  // Of a writer that waits.
 
   alignas(64) Backlog backlog_;

@@ -32,6 +32,30 @@ void count_owners(const protocol::MasterStatus& status, service::Metrics& metric
   }
 }
 
+// The label is not "namespace", which Prometheus sets itself under Kubernetes.
+void describe_namespaces(const protocol::MasterStatus& status, service::Metrics& metrics) {
+  for (const protocol::NamespaceStatus& space : *status.namespaces) {
+    if (space.entry.is_free()) {
+      continue;
+    }
+    const auto gauge = [&](const std::string& name, const char* help, uint64_t value) {
+      metrics.gauge("master_namespace_" + name, help, static_cast<double>(value),
+                    {{"name", space.entry.name}});
+    };
+    const protocol::NamespaceUsage& usage = space.usage;
+    gauge("values", "A namespace's values, in the shards that it leads", usage.values);
+    gauge("bytes", "Their size, for one copy", usage.bytes);
+    gauge("charged_bytes", "The same in whole pages, as a quota counts it", usage.charged_bytes);
+    gauge("pinned_bytes", "The pinned part of that", usage.pinned_bytes);
+    if (status.leads_root && space.entry.quota != protocol::kNoQuota) {
+      gauge("quota_bytes", "A namespace's quota, if it leads the root", space.entry.quota);
+    }
+    if (status.leads_root && space.entry.pin_quota != protocol::kNoQuota) {
+      gauge("pin_quota_bytes", "Its quota for pins, if it leads the root", space.entry.pin_quota);
+    }
+  }
+}
+
 void name_the_awaited(const protocol::Awaited& awaited, service::Metrics& metrics) {
   const auto name_each = [&](const char* kind, const std::vector<std::string>& names) {
     const auto gauge = [&](const std::string& name, double value) {
@@ -181,6 +205,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
         status_.strays.size());
   gauge("fleet_format", "The fleet's format, as far as it has heard", raw(status_.formats->fleet));
   count_owners(status_, metrics);
+  describe_namespaces(status_, metrics);
   count_spare_masters(status_, metrics);
   name_the_awaited(status_.roll_call->awaited, metrics);
   counter("refused_reads", "Reads that it was too busy for", refused_reads_);

@@ -43,10 +43,12 @@ add_library(poolkv_owner_core STATIC
   write/deletes.cc
   write/existing_values.cc
   write/namespace_requests.cc
+  write/pin_claims.cc
   write/puts.cc
   write/replicas.cc
   write/reservations.cc
   write/save_credit.cc
+  write/save_credits.cc
   write/twins.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree

@@ -4,6 +4,7 @@
 #include "owner/core/alarms.h"
 #include "owner/core/environment.h"
 #include "owner/core/local_state.h"
+#include "owner/core/namespace_reads.h"
 #include "owner/core/namespace_table.h"
 #include "owner/core/read/direct_counts.h"
 
@@ -16,6 +17,7 @@ struct Context : LocalState, Environment {
   protocol::OwnerReport counters;
   DirectCounts direct_counts;
   NamespaceTable namespaces;
+  NamespaceReads namespace_reads;
 };
 
 }  // namespace poolkv::owner

@@ -11,6 +11,7 @@ class NamespaceTable {
  public:
   // By id. One that it has yet to hear of may seem free.
   const std::vector<protocol::Namespace>& all() const { return all_; }
+  const protocol::Namespace& at(protocol::NamespaceId id) const { return all_.at(raw(id)); }
   const protocol::Namespace* find(const std::string& name) const {
     const auto found = std::ranges::find(all_, name, &protocol::Namespace::name);
     return found != all_.end() ? &*found : nullptr;

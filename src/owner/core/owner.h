@@ -79,11 +79,13 @@ class Owner {
   const FleetSelector& fleet_selector() const { return links_.fleet_selector(); }
   const DirectCounts& direct_counts() const { return context_.direct_counts; }
   const Prefetches& prefetches() const { return prefetches_; }
+  std::vector<protocol::NamespaceStatus> namespaces() const;  // With this host's hits and misses.
   const Copies& copies() const { return copies_; }
   const Fleet& fleet() const { return fleet_; }
 
  private:
   void on_shard_reply(const protocol::ShardReply& reply);
+  void follow_namespaces(const protocol::FleetUpdate& update);
   void on_saved(const protocol::Record& record);
   void on_revoked(GroupId shard, WriteId value);
   void on_cut_off(GroupId shard);
@@ -99,7 +101,8 @@ class Owner {
   Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
   Inheritance inheritance_{context_, copies_};
-  SaveCredit credit_{context_, links_};
+  SaveCredits credits_{context_, links_};
+  PinClaims pins_{context_, links_};
   Twins twins_{context_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
@@ -120,9 +123,9 @@ class Owner {
   ExistingValues existing_{context_, copies_, lookups_, verifier_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_,   copies_, allocations_,
-                             credit_,  twins_, existing_, writes_};
-  Puts puts_{context_,      fleet_,  placer_, copies_,     existing_,
-             reservations_, credit_, writes_, revalidator_};
+                             credits_, twins_, existing_, writes_};
+  Puts puts_{context_,      fleet_,   placer_, copies_, existing_,
+             reservations_, credits_, pins_,   writes_, revalidator_};
   Deletes deletes_{context_, writes_};
   NamespaceRequests namespace_requests_{context_, links_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};

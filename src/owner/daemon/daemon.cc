@@ -124,6 +124,7 @@ bool Daemon::is_ready() {
 void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
+  const std::vector<protocol::NamespaceStatus> namespaces = core_.namespaces();
   PullCounts pulls = pulls_;
   const DirectCounts direct = core_.direct_counts();
   const uint64_t prefetched_bytes = core_.prefetches().fetched_bytes();
@@ -148,6 +149,7 @@ void Daemon::collect(service::Metrics& metrics) {
   add_metrics(direct, metrics);
   add_metrics(traffic, metrics);
   add_metrics(report, metrics);
+  add_metrics(namespaces, metrics);
   add_metrics(transport_->counters(), metrics);
 }
 

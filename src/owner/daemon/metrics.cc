@@ -124,6 +124,15 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
             report.oldest_lease_seconds);
 }
 
+void add_metrics(const std::vector<protocol::NamespaceStatus>& namespaces, service::Metrics& out) {
+  for (const protocol::NamespaceStatus& space : namespaces) {
+    out.counter("owner_namespace_hits_total", "Keys of a namespace that this host's workers found.",
+                space.hits, {{"name", space.entry.name}});
+    out.counter("owner_namespace_misses_total", "Those that they did not.", space.misses,
+                {{"name", space.entry.name}});
+  }
+}
+
 void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
   out.gauge("transfer_connections", "Open connections with other owners.", counters.connections);
   out.counter("transfer_connections_opened_total", "Connections opened with other owners.",

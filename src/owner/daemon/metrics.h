@@ -17,6 +17,7 @@ void add_metrics(const DirectCounts& counts, service::Metrics& out);
 void add_metrics(const MasterTraffic& traffic, service::Metrics& out);
 void add_metrics(const pool::Pool& pool, service::Metrics& out);
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out);
+void add_metrics(const std::vector<protocol::NamespaceStatus>& namespaces, service::Metrics& out);
 void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out);
 
 }  // namespace poolkv::owner

@@ -95,6 +95,7 @@ void Space::set_demand(Demand demand) {
 
 void Space::release(SlotId slot) {
   policy_.unlist(slot);
+  count_for_quota(slot, -1);
   blocks_.remove(slot);
   has_changed_ = true;
   if (demand_.bytes > 0) {
@@ -111,10 +112,14 @@ void Space::save(SlotId slot, const Origin& origin, Time now, const Age& age) {
   } else if (!origin.is_pinned) {
     policy_.add(slot, blocks_[slot].size, origin.position, origin.last_use, now);
   }
+  policy_.set_namespace(slot, origin.space);
   if (origin.is_own) {
     blocks_.set_own(slot);
   }
   set_state(slot, origin.is_pinned ? BlockState::kPinned : BlockState::kSaved, Queue::kNone, now);
+  if (!origin.is_new) {
+    count_for_quota(slot, -1);
+  }
 }
 
 void Space::set_state(SlotId slot, BlockState state, Time now) {
@@ -140,13 +145,28 @@ Duration Space::touch_interval() const {
 void Space::set_queue(SlotId slot, Queue queue, Time now) {
   const Block& block = blocks_[slot];
   set_state(slot, block.state, queue, queue == block.queue ? block.since : now);
+  if (policy_.quotas().has_quotas() && block.state == BlockState::kSaved && queue == Queue::kBusy &&
+      now - std::max(block.since, nothing_could_go_) < kVictimKeepsTurn &&
+      !blocks_.is_leased(slot)) {
+    policy_.keep_turn(slot);
+  }
 }
 
 void Space::set_state(SlotId slot, BlockState state, Queue queue, Time since) {
   policy_.unlist(slot);
+  count_for_quota(slot, -1);
   blocks_.set_state(slot, state, queue, since);
+  count_for_quota(slot, +1);
   if (can_be_victim(blocks_[slot])) {
     policy_.list(slot);
+  }
+}
+
+void Space::count_for_quota(SlotId slot, int64_t sign) {
+  const Block& block = blocks_[slot];
+  if (block.state == BlockState::kSaved || block.state == BlockState::kPinned) {
+    const auto bytes = static_cast<int64_t>(protocol::quota_charge(block.size));
+    policy_.quotas().count(policy_.namespace_of(slot), sign * bytes, block.is_own);
   }
 }
 
@@ -189,14 +209,18 @@ std::optional<SlotId> Space::next_victim(Time now) {
       blocks_.total(Queue::kAsked).count >= kMostBlocksPerCall || !is_short()) {
     return std::nullopt;
   }
-  for (size_t tries = 0; tries < kMostTries && !policy_.empty(); ++tries) {
-    const SlotId slot = *policy_.next_victim(now);
-    if (!blocks_.is_busy(slot)) {
-      set_state(slot, BlockState::kLeaving, Queue::kAsked, now);
+  for (size_t tries = 0; tries < kMostTries; ++tries) {
+    const std::optional<SlotId> slot = policy_.next_victim(now);
+    if (!slot) {
+      break;
+    }
+    if (!blocks_.is_busy(*slot)) {
+      set_state(*slot, BlockState::kLeaving, Queue::kAsked, now);
       return slot;
     }
-    set_queue(slot, Queue::kBusy, now);
+    set_queue(*slot, Queue::kBusy, now);
   }
+  nothing_could_go_ = policy_.empty() ? now : nothing_could_go_;
   return std::nullopt;
 }
 
@@ -205,8 +229,7 @@ bool Space::is_pressed() const {
 }
 
 protocol::Room Space::room(Time now) const {
-  const std::optional<SlotId> victim = policy_.next_victim(now);
-  return {surplus(), victim ? static_cast<float>(policy_.used_up(*victim, now)) : 0};
+  return {surplus(), static_cast<float>(policy_.victim_age(now))};
 }
 
 protocol::Fill Space::fill() const {

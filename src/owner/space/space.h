@@ -24,6 +24,8 @@ struct Origin {
   protocol::LastUse last_use{};
   bool is_own = false;  // It was put on this host.
   bool is_pinned = false;
+  bool is_new = true;  // Otherwise the fleet had it already, as in a repair.
+  protocol::NamespaceId space{};
 };
 
 // The allocations that are waiting for room, by their footprints.
@@ -89,6 +91,7 @@ class Space {
 
   void set_queue(SlotId slot, Queue queue, Time now);
   void set_state(SlotId slot, BlockState state, Queue queue, Time since);
+  void count_for_quota(SlotId slot, int64_t sign);
   void review(Time now);
   void review_busy(Queue queue, size_t count, Time now);
 
@@ -116,6 +119,7 @@ class Space {
   Demand demand_;
   uint64_t slid_before_demand_ = 0;  // How far the slider had gone when the first waiter came.
   Time reviewed_at_;
+  Time nothing_could_go_;  // When a victim was last wanted, and all were busy.
 
   Range window_;  // Being emptied, so that nothing is allocated in it.
   size_t moves_under_way_ = 0;

@@ -36,6 +36,12 @@ inline constexpr int kUsesPerLifetime = 16;
 // The end of a save counts as this much older than its head, so that a chain goes from the tail
 // even though the news of one read reaches its blocks at different times.
 inline constexpr Duration kTailHandicap = 150ms;
+// An owner judges a namespace's growth by the copies that it gets. In a large fleet those are too
+// few to go by, but its pools also take far longer to fill than the next plan takes to come.
+inline constexpr double kMostValuesPerCopy = 8;
+// A victim that waits for a failover or a transfer keeps its turn for this long, against values
+// that a quota protects.
+inline constexpr Duration kVictimKeepsTurn = 2s;
 
 // ---- Compaction.
 

@@ -127,6 +127,7 @@ def test_the_map_of_600_hosts_fits_a_screen_and_names_are_only_text(cluster, pag
     model = status["owners"][0]
     status["owners"] = [model | {"name": f"<b>{i}", "incarnation": i} for i in range(600)]
     status["owners"][77]["state"] = "silent"
+    status["namespaces"].append(status["namespaces"][0] | {"name": "<b>tenant", "quota": 1024})
     page.route("**/status.json", lambda route: route.fulfill(json=status))
     page.goto(f"http://{cluster.masters[0].http}/")
     expect(page.locator(".owner")).to_have_count(600)
@@ -135,4 +136,5 @@ def test_the_map_of_600_hosts_fits_a_screen_and_names_are_only_text(cluster, pag
     assert page.evaluate("document.querySelector('#map .silent').offsetWidth") >= 20
     page.locator(".owner").nth(77).hover()
     expect(page.locator("#detail")).to_contain_text("<b>77 at ")
-    expect(page.locator("#map b")).to_have_count(0)
+    expect(page.locator("#namespaces tr", has_text="<b>tenant")).to_contain_text("1 KiB")
+    expect(page.locator("#map b, #namespaces b")).to_have_count(0)

@@ -112,6 +112,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     POOLKV_CHECK(raw(shard) <= kShards);
   }
   void show_fences(uint64_t count) override { fences = count; }
+  void show_own_save_wait(protocol::NamespaceId /*id*/, std::optional<Duration> /*wait*/) override {
+  }
   void show_save_wait(Duration wait) override { save_wait = wait; }
   void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
     suspended[raw(id)] = is_suspended;

@@ -53,7 +53,8 @@ class TestPool : public BlockUsage {
     claim(*extent);
     entries_[slot] = {*extent, state};
     if (state != first) {
-      space_.save(slot, {.is_pinned = state == BlockState::kPinned}, now_);
+      origin.is_pinned = state == BlockState::kPinned;
+      space_.save(slot, origin, now_);
     }
     return slot;
   }
@@ -118,6 +119,7 @@ class TestPool : public BlockUsage {
   uint32_t footprint(uint32_t size) const { return space_.footprint(size); }
   Space& space() { return space_; }
 
+  Origin origin;  // Of the next values.
   bool masters_answer = true;
   bool are_busy_blocks_leased = true;  // Otherwise the owner holds them, for a read under way.
 

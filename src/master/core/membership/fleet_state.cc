@@ -208,6 +208,8 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
   }
   if (order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner) {
     effect.result = {order.nonce, change_owner(order, effect)};
+  } else if (order.action == Action::kSetQuotas) {
+    effect.result = {order.nonce, set_quotas(order)};
   } else if (order.action >= Action::kClearNamespace) {
     effect.result = {order.nonce, change_namespace(order)};
   } else {
@@ -320,6 +322,18 @@ std::string FleetState::change_namespace(const protocol::Order& order) {
     *space = {.id = space->id, .removals = space->removals + 1};
   }
   space->cleared_at = space->changed_at = facts_.version;
+  return "";
+}
+
+std::string FleetState::set_quotas(const protocol::Order& order) {
+  protocol::Namespace* space = open_namespace(order.name);
+  if (space == nullptr) {
+    return protocol::too_many_namespaces();
+  }
+  const protocol::QuotaChange& change = *order.quota_change;
+  space->quota = change.sets_quota ? change.quota : space->quota;
+  space->pin_quota = change.sets_pin_quota ? change.pin_quota : space->pin_quota;
+  space->changed_at = facts_.version;
   return "";
 }
 

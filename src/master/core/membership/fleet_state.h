@@ -142,6 +142,7 @@ class FleetState {
   // These return what is wrong with the order, if anything.
   std::string change_owner(const protocol::Order& order, RootEffect& effect);
   std::string change_masters(const protocol::Order& order);
+  std::string set_quotas(const protocol::Order& order);
   std::string change_namespace(const protocol::Order& order);
 
   protocol::Namespace* open_namespace(const std::string& name);  // Null if there are too many.

@@ -18,13 +18,12 @@ std::string fault_of(const protocol::Order& order) {
   if (order.action == protocol::Action::kFinishUpgrade) {
     return order.name.empty() && order.address.empty() ? "" : "this order names nobody";
   }
-  if (order.action == protocol::Action::kClearNamespace ||
-      order.action == protocol::Action::kRemoveNamespace) {
+  if (order.action > protocol::Action::kSetQuotas) {
+    return "there is no such order";
+  }
+  if (order.action >= protocol::Action::kClearNamespace) {
     return order.address.empty() ? protocol::fault_of_namespace_name(order.name)
                                  : "this order takes no address";
-  }
-  if (order.action > protocol::Action::kRemoveNamespace) {
-    return "there is no such order";
   }
   if (!is_plain_name(order.name)) {
     return "a name must be 1 to " + std::to_string(kMaxNameLength) +

@@ -78,6 +78,34 @@ protocol::OwnerStatus Root::status_of(const Member& member, Time now) const {
   return status;
 }
 
+std::vector<protocol::NamespaceStatus> Root::namespaces() const {
+  std::vector<protocol::NamespaceStatus> all;
+  for (const protocol::Namespace& space : *context_.fleet.facts().namespaces) {
+    all.push_back({space});
+  }
+  all.resize(std::max<size_t>(all.size(), 1));  // The default one exists without an entry.
+  if (!leader_) {
+    return all;
+  }
+  LogIndex known = context_.fleet.facts().version;
+  for (const auto& [owner, watch] : leader_->watches) {
+    if (const Member* member = context_.fleet.find(owner);
+        member != nullptr && member->state != OwnerState::kSilent) {
+      known = std::min(known, watch.heartbeat.known_version);
+    }
+    for (const auto& [id, reads] : watch.reads) {
+      if (raw(id) < all.size() && reads.removals == all[raw(id)].entry.removals) {
+        all[raw(id)].hits += reads.hits;
+        all[raw(id)].misses += reads.misses;
+      }
+    }
+  }
+  for (protocol::NamespaceStatus& space : all) {
+    space.is_known_to_owners = space.entry.changed_at <= known;
+  }
+  return all;
+}
+
 void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now) {
   const FleetState& fleet = context_.fleet;
   if (!leader_ || !fleet.has_secret()) {
@@ -92,6 +120,9 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     watch.last_heard = now;
     watch.heartbeat = heartbeat;
     watch.link = link;
+    for (const protocol::NamespaceReads& reads : *heartbeat.reads) {
+      watch.reads[reads.space] = reads;
+    }
     if (watch.stamp == Time{}) {
       watch.stamp = now;
     } else if (heartbeat.echo == watch.stamp) {
@@ -109,6 +140,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   protocol::FleetUpdate update{
       facts.version, facts.settings, {},          leader_->retention.plan(now),
       stamp,         term_span,      facts.format};
+  update.quotas = leader_->quotas.plan();
   if (heartbeat.known_version < facts.version) {
     const auto is_news = [&](const auto& one) { return one.changed_at > heartbeat.known_version; };
     std::ranges::copy_if(facts.members, std::back_inserter(update.changed), is_news);
@@ -357,7 +389,7 @@ void Root::on_voter_view(const consensus::VoterView& voter_view) {
 
 void Root::lead(Term term, Time now) {
   const Format format = *context_.fleet.facts().format;
-  leader_ = std::make_unique<Leader>(term, context_.groups, format, now);
+  leader_ = std::make_unique<Leader>(term, context_, format, now);
   leader_->term_span = context_.recovery.commit_history(kRootGroup).newest();
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.

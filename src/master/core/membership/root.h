@@ -6,6 +6,7 @@
 #include "base/ticker.h"
 #include "master/core/context.h"
 #include "master/core/proposals.h"
+#include "master/core/quotas/quota_keeper.h"
 #include "master/core/retention/retention_planner.h"
 #include "protocol/timing.h"
 
@@ -20,6 +21,8 @@ class Root : public consensus::StateMachine {
 
   std::optional<Term> leading_term() const;
   protocol::OwnerStatus status_of(const protocol::Member& member, Time now) const;
+  std::vector<protocol::NamespaceStatus> namespaces() const;  // Without their usage.
+  QuotaKeeper* quotas() { return leader_ ? &leader_->quotas : nullptr; }
   // Whether the masters or the shard map have changed since the last call.
   bool take_masters_changed() { return std::exchange(masters_changed_, false); }
 
@@ -44,6 +47,7 @@ class Root : public consensus::StateMachine {
     protocol::Heartbeat heartbeat;
     LinkId link{};  // By which that came.
     uint64_t heartbeats = 0;
+    absl::btree_map<protocol::NamespaceId, protocol::NamespaceReads> reads;
     Time stamp;  // The one that the owner has yet to echo.
     std::optional<Time> ran_after;
     Time proposed_until;  // Its health has just been proposed; give that time to apply.
@@ -51,13 +55,17 @@ class Root : public consensus::StateMachine {
   };
 
   struct Leader {
-    Leader(Term term, consensus::Groups& groups, Format format, Time now)
-        : term(term), proposals(groups, kRootGroup, format), listening_since(now) {}
+    Leader(Term term, Context& context, Format format, Time now)
+        : term(term),
+          proposals(context.groups, kRootGroup, format),
+          listening_since(now),
+          quotas(context.fleet, now) {}
 
     Term term{};
     Proposals<RootCommand> proposals;
     Time listening_since;  // An outage of the masters is not the owners' silence.
     RetentionPlanner retention{listening_since};
+    QuotaKeeper quotas;
     absl::btree_map<Incarnation, Watch> watches;
     absl::btree_map<uint64_t, LinkId> orders;          // By nonce.
     absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.

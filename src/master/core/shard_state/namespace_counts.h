@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "protocol/usage.h"
 #include "protocol/value.h"
 
 namespace poolkv::master {
@@ -9,11 +10,7 @@ namespace poolkv::master {
 // What each namespace has in one shard. It follows from the records, and is not saved.
 class NamespaceCounts {
  public:
-  struct Usage {
-    uint64_t values = 0;
-    uint64_t bytes = 0;
-    uint64_t pinned_bytes = 0;
-  };
+  using Usage = protocol::NamespaceUsage;
 
   const std::vector<Usage>& usage() const { return usage_; }  // By id.
   uint64_t cleared_records() const { return cleared_records_; }
@@ -27,7 +24,9 @@ class NamespaceCounts {
     Usage& usage = usage_of(protocol::namespace_of(*record.generation));
     usage.values += change;
     usage.bytes += change * record.value.size;
-    usage.pinned_bytes += record.pinned ? change * record.value.size : 0;
+    const uint64_t charge = change * protocol::quota_charge(record.value.size);
+    usage.charged_bytes += charge;
+    usage.pinned_bytes += record.pinned ? charge : 0;
   }
 
   void clear(protocol::NamespaceId id) {

@@ -25,11 +25,12 @@ class Backlog {
   };
   struct Follow {};
   struct Report {};
+  struct Count {};  // What each namespace has.
   using Freeze = consensus::DeferredSnapshot::Promise;
 
   // The writer heeds a note as soon as it has it, and does a job only after all earlier ones.
   using Note = std::variant<Appended, Truncated, consensus::VoterView>;
-  using Job = std::variant<Committed, Follow, Report, Freeze>;
+  using Job = std::variant<Committed, Follow, Report, Count, Freeze>;
 
   void add_note(Note note);
   void add_job(Job job);

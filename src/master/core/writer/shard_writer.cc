@@ -70,6 +70,11 @@ void ShardWriter::begin_turn() {
         ++reports_made_;
         context_.needs_round.raise();
       },
+      [&](Backlog::Count) {
+        const std::lock_guard lock(report_mutex_);
+        counted_usage_ = state_.namespaces().usage();
+        ++counts_made_;
+      },
       [&](Backlog::Freeze& freeze) { freeze.set_value(std::make_unique<ShardSnapshot>(state_)); },
   };
   for (; !jobs_.empty() && unnamed_.empty(); jobs_.pop_front()) {
@@ -286,9 +291,18 @@ void ShardWriter::make_report() {
                    .format = *state_.roster().format,
                    .in_one_zone = std::min(leader_->in_one_zone(), state_.values()),
                    .clears_hold_through = state_.clears_hold_through()},
-                  {state_.copies().begin(), state_.copies().end()}});
+                  {state_.copies().begin(), state_.copies().end()},
+                  state_.namespaces().usage()});
   const std::lock_guard lock(report_mutex_);
   report_.swap(report);
+}
+
+void ShardWriter::add_counted_usage(std::vector<protocol::NamespaceUsage>& sums) const {
+  const std::lock_guard lock(report_mutex_);
+  sums.resize(std::max(sums.size(), counted_usage_.size()));
+  for (size_t id = 0; id < counted_usage_.size(); ++id) {
+    sums[id] += counted_usage_[id];
+  }
 }
 
 std::shared_ptr<const ShardReport> ShardWriter::report() const {

@@ -10,6 +10,7 @@ namespace poolkv::master {
 struct ShardReport {
   protocol::ShardStatus status;  // But for what consensus knows.
   std::vector<std::pair<Incarnation, uint64_t>> copies;
+  std::vector<protocol::NamespaceUsage> usage;
 };
 
 // All that changes one replica of a shard: its replicated state, and its leader for as long as it
@@ -42,6 +43,8 @@ class ShardWriter {
   bool is_waiting() const { return is_waiting_; }
   std::shared_ptr<const ShardReport> report() const;
   uint64_t reports_asked_and_made() const { return reports_made_; }
+  uint64_t counts_made() const { return counts_made_; }
+  void add_counted_usage(std::vector<protocol::NamespaceUsage>& sums) const;
 
  private:
   struct QuorumQuestion {
@@ -89,7 +92,9 @@ class ShardWriter {
   alignas(64) std::atomic<uint64_t> events_ = 0;
   std::atomic<bool> is_waiting_ = false;
   std::atomic<uint64_t> reports_made_ = 0;
+  std::atomic<uint64_t> counts_made_ = 0;
   mutable SpinningMutex report_mutex_;
+  std::vector<protocol::NamespaceUsage> counted_usage_;
   std::shared_ptr<const ShardReport> report_;
 };
 

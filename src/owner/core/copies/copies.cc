@@ -217,7 +217,10 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
 }
 
 void Copies::save(Copy& copy, const protocol::Record& record) {
-  Origin origin{.is_own = copy.value.id.writer == context_.self, .is_pinned = record.pinned};
+  Origin origin{.is_own = copy.value.id.writer == context_.self,
+                .is_pinned = record.pinned,
+                .is_new = copy.position.has_value(),
+                .space = namespace_of(*record.generation)};
   // A copy that is made by repair is no new use of its key.
   if (const auto position = std::exchange(copy.position, std::nullopt)) {
     origin.position = *position;
@@ -277,6 +280,9 @@ void Copies::collect_hits() {
   for (const SlotId slot : hits_) {
     if (const Hold copy = at(slot); copy && copy->published) {
       ++context_.counters.local_hits;
+      ++context_.namespace_reads
+            .of(namespace_of(copy->generation.value_or(protocol::NamespaceGeneration{})))
+            .hits;
       note_read(*copy, true);
       copy->is_awaited = false;
     }

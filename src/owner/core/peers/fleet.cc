@@ -21,7 +21,8 @@ Fleet::Fleet(Context& context, MasterLinks& links)
 }
 
 void Fleet::send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse) {
-  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse), stamp_});
+  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse), stamp_,
+                                          context_.namespace_reads.for_next_heartbeat()});
 }
 
 void Fleet::on_update(const protocol::FleetUpdate& update) {

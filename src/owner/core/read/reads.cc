@@ -545,7 +545,10 @@ protocol::ReadTimes Reads::times_of(const Read& read) const {
 
 protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   protocol::OwnerReport& counters = context_.counters;
+  protocol::NamespaceReads& reads = context_.namespace_reads.of(context_.namespaces.of(worker));
   if (!is_leased(item.status)) {
+    reads.hits += item.status == ReadStatus::kLent ? 1 : 0;
+    reads.misses += item.status == ReadStatus::kMissing ? 1 : 0;
     counters.remote_hits += item.status == ReadStatus::kLent ? 1 : 0;
     counters.misses += item.status == ReadStatus::kMissing ? 1 : 0;
     counters.unsettled_stops += item.status == ReadStatus::kUnsettled ? 1 : 0;
@@ -555,6 +558,7 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
     return {ReadStatus::kNextRound};  // Found out while the read waited for its other keys.
   }
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
+  ++reads.hits;
   copies_.note_read(*item.copy, !item.asked);
   item.copy->is_awaited = false;
   context_.shared_index.lend(worker, item.copy->slot);

@@ -52,7 +52,7 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     copy->position = filled.position;
     copy->was_filled_in_place = *filled.was_in_place;
     Put& put = add({.copy = copy,
-                    .share = credit_.take_to_send(copy->value.size),
+                    .share = credits_.of(worker).take_to_send(copy->value.size),
                     .claim = std::move(claim),
                     .receipt = receipts[index],
                     .commit = {.value = copy->value,
@@ -62,7 +62,10 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
                                .removals = context_.namespaces.bound(worker).removals},
                     .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
-    if (request.if_absent && !request.pin && !copy->was_sifted && credit_.has_line()) {
+    if (request.pin && pins_.is_needed(*put.commit.space)) {
+      claim_pin(put);
+    } else if (request.if_absent && !request.pin && !copy->was_sifted &&
+               credits_.of(worker).has_line()) {
       look_first(put);
     } else {
       place(put);
@@ -79,6 +82,26 @@ Puts::Put& Puts::add(Put fresh) {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : unsent);
   });
   return put;
+}
+
+// It keeps its credit meanwhile, which bounds the room that is taken by pins that will be refused.
+void Puts::claim_pin(Put& put) {
+  put.pin_claim =
+      pins_.claim(*put.commit.space, put.commit.value.size,
+                  [this, &put](bool is_granted) { is_granted ? place(put) : refuse_pin(put); });
+}
+
+// Unless it would leave a pinned value in place, which takes nothing more of the quota.
+void Puts::refuse_pin(Put& put) {
+  if (!put.commit.if_absent) {
+    give_up(put, WriteOutcome::kOverPinQuota);
+    return;
+  }
+  const auto end = [this, &put](ExistingValues::Verdict verdict, const protocol::Record& record) {
+    const bool is_pinned = verdict == ExistingValues::Verdict::kVerified && record.pinned;
+    give_up(put, is_pinned ? WriteOutcome::kAlreadyThere : WriteOutcome::kOverPinQuota);
+  };
+  put.search = existing_.search(put.commit.value.key, put.deadline.at, end);
 }
 
 // A caller who fills slots says `if_absent` only now. Writers that are behind save much that others
@@ -151,6 +174,7 @@ void Puts::start_again(WriteId id) {
   copies_.seal(*last.copy, value);
   Put& put = add({.copy = last.copy,
                   .claim = std::move(last.claim),
+                  .pin_claim = std::move(last.pin_claim),
                   .receipt = last.receipt,
                   .commit = {.value = value,
                              .pin = last.commit.pin,
@@ -164,7 +188,7 @@ void Puts::start_again(WriteId id) {
 }
 
 void Puts::place(Put& put) {
-  put.share = credit_.take_to_send(put.commit.value.size);
+  put.share = credit_of(put).take_to_send(put.commit.value.size);
   put.waited = {};
   Run own;  // If its worker has gone.
   const WorkerId worker = put.deadline.worker;
@@ -362,7 +386,7 @@ void Puts::remind(Put& put) {
     send_store(put, target.owner);
   }
   const uint32_t size = put.commit.value.size;  // The silent ones may lack room.
-  put.share = is_flowing ? credit_.take_to_send(size) : credit_.take_to_wait(size);
+  put.share = is_flowing ? credit_of(put).take_to_send(size) : credit_of(put).take_to_wait(size);
   remind_later(put);
   advance(put);
 }
@@ -396,7 +420,7 @@ void Puts::submit(Put& put) {
 
 void Puts::repay(Put& put) {
   if (std::exchange(put.share, {})) {
-    credit_.note_delivered(put.commit.value.size);
+    credit_of(put).note_delivered(put.commit.value.size);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "owner/core/integrity/revalidator.h"
 #include "owner/core/metadata/shard_writes.h"
 #include "owner/core/peers/fleet.h"
+#include "owner/core/write/pin_claims.h"
 #include "owner/core/write/reservations.h"
 #include "owner/core/write/write_receipt.h"
 
@@ -13,7 +14,7 @@ namespace poolkv::owner {
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, ExistingValues& existing,
-       Reservations& reservations, SaveCredit& credit, ShardWrites& writes,
+       Reservations& reservations, SaveCredits& credits, PinClaims& pins, ShardWrites& writes,
        Revalidator& revalidator)
       : context_(context),
         fleet_(fleet),
@@ -21,7 +22,8 @@ class Puts {
         copies_(copies),
         existing_(existing),
         reservations_(reservations),
-        credit_(credit),
+        credits_(credits),
+        pins_(pins),
         writes_(writes),
         revalidator_(revalidator) {}
 
@@ -53,6 +55,7 @@ class Puts {
     Hold copy;
     SaveCredit::Share share;
     Twins::Claim claim;
+    PinClaims::Claim pin_claim;
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
     Deadline deadline;
@@ -79,6 +82,9 @@ class Puts {
   // Null unless the put still waits for that owner.
   Target* awaited(WriteId id, Incarnation owner);
 
+  SaveCredit& credit_of(const Put& put) { return credits_.of(*put.commit.space); }
+  void claim_pin(Put& put);
+  void refuse_pin(Put& put);
   void look_first(Put& put);
   // A put whose key was taken goes round these until it has verified a value, or has made one.
   void start_again(WriteId id);
@@ -113,7 +119,8 @@ class Puts {
   Copies& copies_;
   ExistingValues& existing_;
   Reservations& reservations_;
-  SaveCredit& credit_;
+  SaveCredits& credits_;
+  PinClaims& pins_;
   ShardWrites& writes_;
   Revalidator& revalidator_;
   std::map<WriteId, Put> puts_;

@@ -19,7 +19,7 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
   const auto request = std::make_shared<Request>(Request{worker, message, {message.id}});
   const Duration patience = message.unless_saved->patience;
-  if (patience > 0s && credit_.would_wait_beyond(patience, worker, message.sizes)) {
+  if (patience > 0s && credits_.of(worker).would_wait_beyond(patience, worker, message.sizes)) {
     refuse(*request);
   } else {
     await_credit(request);
@@ -28,19 +28,20 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
 
 void Reservations::await_credit(const std::shared_ptr<Request>& request) {
   const protocol::Reserve& message = request->message;
-  credit_.enter(deadline_of(request->worker, message), message.sizes,
-                [this, request](bool in_time) {
-                  if (workers_.contains(request->worker)) {
-                    in_time ? sift(request) : refuse(*request);
-                  }
-                });
+  credits_.of(request->worker)
+      .enter(deadline_of(request->worker, message), message.sizes, [this, request](bool in_time) {
+        if (workers_.contains(request->worker)) {
+          in_time ? sift(request) : refuse(*request);
+        }
+      });
 }
 
 void Reservations::refuse(Request& request) {
   const size_t count = request.message.sizes.size();
   count_refusals(count);
   request.reply.reservations.assign(
-      count, {credit_.is_shut() ? WriteOutcome::kNoQuorum : WriteOutcome::kOverloaded});
+      count, {credits_.of(request.worker).is_shut() ? WriteOutcome::kNoQuorum
+                                                    : WriteOutcome::kOverloaded});
   context_.host.reply(request.worker, request.reply);
 }
 
@@ -59,8 +60,8 @@ void Reservations::sift(const std::shared_ptr<Request>& request) {
     return;
   }
   for (size_t index = 0; index < std::min(keys.size(), message.sizes.size()); ++index) {
-    request->stakes.push_back(
-        {credit_.take_to_send(message.sizes[index]), twins_.claim(keys[index])});
+    request->stakes.push_back({credits_.of(request->worker).take_to_send(message.sizes[index]),
+                               twins_.claim(keys[index])});
   }
   request->watch = context_.alarms.set(context_.now + kLongSearch,
                                        [&stakes = request->stakes] { stakes.clear(); });
@@ -86,12 +87,12 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
     protocol::Reservation& reservation = request->reply.reservations[index];
     if (is_there[index]) {
       reservation.outcome = WriteOutcome::kAlreadyThere;
-      credit_.note_delivered(sizes[index]);
+      credits_.of(request->worker).note_delivered(sizes[index]);
     } else if (is_shed_by_master(*request, index)) {
       reservation.outcome = WriteOutcome::kOverloaded;
       count_refusals(1);
     } else {
-      reservation.outcome = admit(account, sizes[index], copy);
+      reservation.outcome = admit(request->worker, sizes[index], copy);
     }
     if (!copy) {
       close_one(*request);
@@ -153,7 +154,8 @@ uint64_t Reservations::budget_charge(uint32_t size) const {
   return pool::budget_charge(size, context_.identity.pool_bytes);
 }
 
-WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
+WriteOutcome Reservations::admit(WorkerId id, uint32_t size, Hold& copy) {
+  Worker& worker = workers_.at(id);
   const uint64_t budget = protocol::worker_budget(context_.identity.pool_bytes);
   if (size > context_.settings.max_value_bytes || size > budget) {
     return WriteOutcome::kTooLarge;
@@ -166,7 +168,7 @@ WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
     return WriteOutcome::kPoolFull;
   }
   worker.bytes += budget_charge(size);
-  worker.slots[copy->slot] = {copy, {credit_.take_to_wait(size)}};
+  worker.slots[copy->slot] = {copy, {credits_.of(id).take_to_wait(size)}};
   return WriteOutcome::kApplied;
 }
 
@@ -191,8 +193,9 @@ void Reservations::start_filling(WorkerId id, SlotId slot_id) {
   Worker& worker = found->second;
   Slot& slot = worker.slots.at(slot_id);
   const bool is_save = slot.copy->was_sifted;
-  slot.stake.share =
-      is_save || !worker.keeps_slots ? credit_.take_to_fill(id, slot.copy->value.size) : nullptr;
+  slot.stake.share = is_save || !worker.keeps_slots
+                         ? credits_.of(id).take_to_fill(id, slot.copy->value.size)
+                         : nullptr;
   slot.overdue = context_.alarms.set(context_.now + (is_save ? kTimeToFillASave : kTimeToFill),
                                      [&worker, &slot] {
                                        slot.stake = {};

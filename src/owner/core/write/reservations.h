@@ -6,7 +6,7 @@
 #include "owner/core/metadata/shard_writes.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/write/existing_values.h"
-#include "owner/core/write/save_credit.h"
+#include "owner/core/write/save_credits.h"
 #include "owner/core/write/twins.h"
 #include "owner/space/placement/placer.h"
 
@@ -24,14 +24,14 @@ class Reservations {
   };
 
   Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies,
-               AllocationQueue& room, SaveCredit& credit, Twins& twins, ExistingValues& existing,
+               AllocationQueue& room, SaveCredits& credits, Twins& twins, ExistingValues& existing,
                ShardWrites& writes)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
         copies_(copies),
         allocations_(room),
-        credit_(credit),
+        credits_(credits),
         twins_(twins),
         existing_(existing),
         writes_(writes) {}
@@ -77,7 +77,7 @@ class Reservations {
   void count_refusals(size_t count);
   void probe_holders(uint64_t bytes);
   uint64_t budget_charge(uint32_t size) const;
-  protocol::WriteOutcome admit(Worker& worker, uint32_t size, Hold& copy);
+  protocol::WriteOutcome admit(WorkerId id, uint32_t size, Hold& copy);
   void on_room(Request& request, size_t index, const Copy* copy);
   void start_filling(WorkerId id, SlotId slot_id);
   void close_one(Request& request);
@@ -87,7 +87,7 @@ class Reservations {
   Placer& placer_;
   Copies& copies_;
   AllocationQueue& allocations_;
-  SaveCredit& credit_;
+  SaveCredits& credits_;
   Twins& twins_;
   ExistingValues& existing_;
   ShardWrites& writes_;

@@ -112,10 +112,6 @@ void SaveCredit::poll() {
       }
     }
   }
-  // Only changes, since every local hit reads the same cache line.
-  if (const Duration wait = expected_wait(); std::exchange(shown_wait_, wait) != wait) {
-    context_.shared_index.show_save_wait(wait);
-  }
 }
 
 SaveCredit::Line::iterator SaveCredit::leave(Line::iterator waiter, bool in_time) {

@@ -47,6 +47,8 @@ class SaveCredit {
   // The value has been saved, or was there.
   void note_delivered(uint32_t size);
 
+  // Of a write that came now, and could pass nobody.
+  Duration expected_wait() const;
   bool has_line() const { return !line_.empty(); }
   // While nothing can be committed or evicted, writes would only take the room that reads need.
   bool is_shut() const { return links_.are_all_failing_over(); }
@@ -67,8 +69,6 @@ class SaveCredit {
   Share take(Account& account, uint64_t entry, uint32_t size);
   Line::iterator leave(Line::iterator waiter, bool in_time);
   void measure();
-  // Of a write that came now, and could pass nobody.
-  Duration expected_wait() const;
   double bytes_per_second() const { return delivered_ / seconds_; }
   uint64_t limit() const;
   // What counts against every write.
@@ -86,7 +86,6 @@ class SaveCredit {
   uint64_t bytes_in_line_ = 0;
   Time line_began_;
   bool may_move_ = false;
-  std::optional<Duration> shown_wait_;
 
   // Fading sums over the times with a line, since only those show what the host can do.
   double delivered_;

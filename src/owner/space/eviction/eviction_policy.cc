@@ -64,32 +64,54 @@ protocol::LastUse EvictionPolicy::pack_last_use(SlotId slot) const {
 void EvictionPolicy::list(SlotId slot) {
   Entry& entry = entries_[slot];
   entry.is_listed = true;
-  oldest_first_[entry.reuse_class].emplace(entry.ages_from, slot);
+  oldest_first_[{entry.space, entry.reuse_class}].emplace(entry.ages_from, slot);
 }
 
 void EvictionPolicy::unlist(SlotId slot) {
   Entry& entry = entries_[slot];
   if (std::exchange(entry.is_listed, false)) {
-    const auto values = oldest_first_.find(entry.reuse_class);
+    const auto values = oldest_first_.find({entry.space, entry.reuse_class});
     values->second.erase({entry.ages_from, slot});
     if (values->second.empty()) {
       oldest_first_.erase(values);
     }
   }
+  if (std::exchange(entry.keeps_turn, false) && --turns_kept_[entry.space] == 0) {
+    turns_kept_.erase(entry.space);
+  }
+}
+
+void EvictionPolicy::keep_turn(SlotId slot) {
+  Entry& entry = entries_[slot];
+  entry.keeps_turn = true;
+  ++turns_kept_[entry.space];
 }
 
 std::optional<SlotId> EvictionPolicy::next_victim(Time now) const {
   std::optional<SlotId> victim;
-  double most_used_up = 0;
-  for (const auto& [reuse_class, values] : oldest_first_) {
+  std::pair<QuotaOrder::Rank, double> first;
+  for (const auto& [group, values] : oldest_first_) {
     const SlotId slot = values.begin()->second;
-    const double share = used_up(slot, now);
-    if (!victim || share > most_used_up) {
+    const std::pair place(quotas_.rank(group.first), used_up(slot, now));
+    if (!victim || place > first) {
       victim = slot;
-      most_used_up = share;
+      first = place;
     }
   }
-  return victim;
+  const auto is_ahead = [&](const auto& kept) {
+    return quotas_.rank(kept.first).tier > first.first.tier;
+  };
+  return std::ranges::any_of(turns_kept_, is_ahead) ? std::nullopt : victim;
+}
+
+double EvictionPolicy::victim_age(Time now) const {
+  const std::optional<SlotId> victim = next_victim(now);
+  if (!victim) {
+    return 0;
+  }
+  const QuotaOrder::Tier tier = quotas_.rank(namespace_of(*victim)).tier;
+  const double head_start = tier == QuotaOrder::Tier::kLast ? 0 : 1;
+  return tier < quotas_.first_to_go() ? 0 : head_start + used_up(*victim, now);
 }
 
 double EvictionPolicy::used_up(SlotId slot, Time now) const {

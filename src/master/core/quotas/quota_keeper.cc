@@ -1,0 +1,33 @@
+#include "master/core/quotas/quota_keeper.h"
+
+namespace poolkv::master {
+
+bool QuotaKeeper::wants_usage() const {
+  return !has_usage_ || std::ranges::any_of(*fleet_.facts().namespaces, protocol::has_quota);
+}
+
+void QuotaKeeper::take(FleetUsage usage, Time now) {
+  usage_ = std::move(usage);
+  has_usage_ = true;
+  pins_.settle(usage_, now);
+}
+
+protocol::QuotaPlan QuotaKeeper::plan() const {
+  protocol::QuotaPlan plan{.is_known = has_usage_};
+  for (const protocol::Namespace& space : *fleet_.facts().namespaces) {
+    if (space.quota != protocol::kNoQuota) {
+      plan.uses.push_back({space.id, space.quota, usage_.of(space.id).charged_bytes});
+    }
+  }
+  if (plan.uses.empty()) {
+    return plan;
+  }
+  // A silent owner's pool counts, or a failure could end the quotas' protection when it is needed.
+  for (const protocol::Member& member : fleet_.facts().members) {
+    const bool is_removed = member.state == protocol::OwnerState::kRemoved;
+    plan.pool_bytes += is_removed ? 0 : member.identity.pool_bytes;
+  }
+  return plan;
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,45 @@
+#include "owner/space/eviction/quota_order.h"
+
+#include <algorithm>
+
+#include "owner/space/tuning.h"
+
+namespace poolkv::owner {
+
+void QuotaOrder::follow(const protocol::QuotaPlan& plan, uint64_t own_pool_bytes, size_t replicas) {
+  const auto pools = static_cast<double>(plan.pool_bytes);
+  const auto copies = static_cast<double>(replicas);
+  double reserved = 0;
+  bool is_any_over = false;
+  accounts_.clear();
+  for (const auto& [space, quota, bytes] : plan.uses) {
+    accounts_[space] = {static_cast<double>(quota), static_cast<double>(bytes)};
+    reserved += static_cast<double>(quota) * copies;
+    is_any_over |= bytes > quota;
+  }
+  without_quota_ = has_quotas() && reserved <= pools ? Tier::kUnreserved : Tier::kLast;
+  first_to_go_ = is_any_over ? Tier::kOverQuota : without_quota_;
+  const double other_pools = pools / static_cast<double>(own_pool_bytes) - 1;
+  values_per_copy_ = std::clamp(other_pools / std::max(copies - 1, 1.0), 1.0, kMostValuesPerCopy);
+}
+
+// A flood can fill small pools between two plans.
+void QuotaOrder::count(protocol::NamespaceId space, int64_t bytes, bool is_own) {
+  if (const auto account = accounts_.find(space); account != accounts_.end()) {
+    account->second.bytes += static_cast<double>(bytes);
+    account->second.gained_from_others += is_own ? 0 : static_cast<double>(bytes);
+  }
+}
+
+QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
+  const auto account = accounts_.find(space);
+  if (account == accounts_.end()) {
+    return {without_quota_};
+  }
+  const auto [quota, known, gained] = account->second;
+  // A loss stands for nothing elsewhere, since only this pool may have had to make room.
+  const double bytes = known + std::max(gained, 0.0) * (values_per_copy_ - 1);
+  return bytes > quota ? Rank{Tier::kOverQuota, bytes / std::max(quota, 1.0)} : Rank{Tier::kLast};
+}
+
+}  // namespace poolkv::owner

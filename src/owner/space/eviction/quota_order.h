@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/quotas.h"
+
+namespace poolkv::owner {
+
+// Says whose values go first: those of the namespace that is furthest over its quota, then those
+// that have no quota, and last those within theirs. Quotas that add up to more than the pools hold
+// can reserve nothing, so the last two are then alike. See journal/quotas.md.
+class QuotaOrder {
+ public:
+  enum class Tier : uint8_t { kLast, kUnreserved, kOverQuota };
+
+  // The greater goes first.
+  struct Rank {
+    Tier tier{};
+    double share_of_quota = 0;  // Only beyond it.
+
+    friend auto operator<=>(const Rank&, const Rank&) = default;
+  };
+
+  void follow(const protocol::QuotaPlan& plan, uint64_t own_pool_bytes, size_t replicas);
+  // This pool has gained or lost a value. `is_own` if that was put on this host.
+  void count(protocol::NamespaceId space, int64_t bytes, bool is_own);
+
+  bool has_quotas() const { return !accounts_.empty(); }
+  Rank rank(protocol::NamespaceId space) const;
+  // In the whole fleet, by the latest plan.
+  Tier first_to_go() const { return first_to_go_; }
+
+ private:
+  struct Account {
+    double quota = 0;
+    double bytes = 0;  // In the whole fleet by the plan, and with what has changed here since.
+    double gained_from_others = 0;  // A part of that change.
+  };
+
+  absl::flat_hash_map<protocol::NamespaceId, Account> accounts_;
+  Tier without_quota_ = Tier::kLast;
+  Tier first_to_go_ = Tier::kLast;
+  double values_per_copy_ = 1;  // How many of the other hosts' puts one copy here stands for.
+};
+
+}  // namespace poolkv::owner

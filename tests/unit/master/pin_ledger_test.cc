@@ -1,0 +1,92 @@
+#include "master/core/quotas/pin_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/timing.h"
+
+namespace poolkv::master {
+namespace {
+
+class PinLedgerTest : public testing::Test {
+ protected:
+  using Numbers = std::vector<uint64_t>;
+  static constexpr uint32_t kPin = 1 << 20;
+
+  PinLedgerTest() {
+    namespaces[0].pin_quota = uint64_t{3} * kPin;
+    count(0, 1s);
+  }
+
+  // Time passes, and the shards then have so many pins.
+  void count(uint64_t pins, Duration after = 20ms, Duration lag = 0s) {
+    now += after;
+    usage = {{{.pinned_bytes = pins * kPin}}, now - lag};
+    now += 1ms;
+    ledger.settle(usage, now);
+  }
+
+  protocol::PinVerdicts claim(uint32_t owner, const Numbers& numbers, bool is_granted = false) {
+    protocol::ClaimPins request{Incarnation{owner}};
+    for (const uint64_t number : numbers) {
+      request.claims.push_back({number, protocol::kDefaultNamespace, kPin, is_granted});
+    }
+    return ledger.decide(request, namespaces, usage, now);
+  }
+
+  Time now{1h};
+  std::vector<protocol::Namespace> namespaces{1};
+  FleetUsage usage;
+  PinLedger ledger{now};
+};
+
+TEST_F(PinLedgerTest, AllOwnersTogetherStayWithinTheQuota) {
+  EXPECT_EQ(claim(1, {1, 2}).granted, (Numbers{1, 2}));
+  EXPECT_EQ(claim(1, {1, 2}).granted, (Numbers{1, 2})) << "the answer may have been lost";
+  EXPECT_EQ(claim(2, {1, 2}).granted, Numbers{1});
+}
+
+TEST_F(PinLedgerTest, AClaimWaitsForThoseThatMayYetFail) {
+  claim(1, {1, 2, 3});
+  claim(2, {1, 2});
+  count(0);
+  EXPECT_EQ(claim(2, {1, 2}).refused, Numbers{});
+  claim(1, {});
+  EXPECT_EQ(claim(2, {1, 2}).granted, Numbers{}) << "the shards have yet to be counted again";
+  count(2);
+  EXPECT_EQ(claim(2, {1, 2}).granted, Numbers{1});
+  count(3);
+  EXPECT_EQ(claim(2, {2}).refused, Numbers{2});
+}
+
+TEST_F(PinLedgerTest, ADeleteJustBeforeAClaimCounts) {
+  count(3);
+  EXPECT_EQ(claim(1, {1}).refused, Numbers{});
+  count(2);
+  EXPECT_EQ(claim(1, {1}).granted, Numbers{1});
+}
+
+TEST_F(PinLedgerTest, AReplicaThatIsBehindFreesNothing) {
+  claim(1, {1, 2, 3});
+  claim(1, {});
+  count(0, 1s, /*lag=*/1s);
+  EXPECT_EQ(claim(1, {4}).granted, Numbers{});
+}
+
+TEST_F(PinLedgerTest, ANewLeaderFirstHearsOfEarlierGrants) {
+  ledger = PinLedger(now);
+  count(0);
+  EXPECT_EQ(claim(2, {1, 2}).granted, Numbers{});
+  claim(1, {1, 2}, /*is_granted=*/true);
+  count(0, 1s);
+  EXPECT_EQ(claim(2, {1, 2}).granted, Numbers{1});
+}
+
+TEST_F(PinLedgerTest, ADeadOwnersGrantsComeBack) {
+  claim(1, {1, 2, 3});
+  count(0, protocol::kPlacementLease);
+  count(0);
+  EXPECT_EQ(claim(2, {1, 2, 3}).granted.size(), 3);
+}
+
+}  // namespace
+}  // namespace poolkv::master
