@@ -11,8 +11,10 @@ void NamespaceRequests::open(WorkerId worker, const protocol::OpenNamespace& req
   if (const protocol::Namespace* known = context_.namespaces.find(request.name)) {
     context_.namespaces.bind(worker, *known);
     answer(deadline_of(worker, request), NamespaceOutcome::kDone);
-  } else {
+  } else if (protocol::fault_of_namespace_name(request.name).empty()) {
     ask({.deadline = deadline_of(worker, request), .question = {.name = request.name}});
+  } else {
+    answer(deadline_of(worker, request), NamespaceOutcome::kUnknown);  // The client sends none.
   }
 }
 
