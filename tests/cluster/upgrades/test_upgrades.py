@@ -83,6 +83,7 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     (m0, m1, m2), (o0, o1, o2) = cluster.masters, cluster.owners
     pin_values(cluster)
     assert "upgrade these: m0, m1, m2\n" in refusal_to_finish(cluster)
+    assert "upgrade finish" in complaint("poolkv", "namespace", "clear", "", "--dir", cluster.dir)
 
     # The owner first falls back to format 10, and must not stay there.
     restart_as(BIN, cluster, o0, m0, m1)

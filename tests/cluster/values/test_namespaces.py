@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 import poolkv
-from harness import PATIENCE, Cluster, put_eventually, read
+from harness import PATIENCE, Cluster, complaint, put_eventually, read
 
 
 def test_each_namespace_has_keys_of_its_own(cluster: Cluster, key: str) -> None:
@@ -44,3 +44,20 @@ def test_a_clear_ends_pins_on_every_host_and_spares_views(cluster: Cluster, key:
         assert bytes(view) == b"old"
     assert all(read(store, one) == b"new" for store in stores for one in keys)
     assert all(read(store, one) == b"old" for store in others for one in keys)
+
+
+@pytest.mark.parametrize("verb", ["clear", "remove"])
+def test_the_tool_ends_a_namespaces_values(cluster: Cluster, verb: str) -> None:
+    order = ("namespace", verb, verb, "--timeout", f"{PATIENCE}s")
+    assert "no namespace named" in complaint("poolkv", *order, "--dir", cluster.dir)
+    store, flags = cluster.connect(3, verb), ("--namespace", verb, "--timeout", f"{PATIENCE}s")
+    put_eventually(store, "key", b"old", pin=True)
+    assert cluster.tool("get", "key", *flags) == "old"
+    assert store.digest("key") in cluster.tool("where", "key", *flags)
+
+    cluster.tool(*order)
+    assert read(store, "key") is None
+    put_eventually(store, "key", b"new")
+    assert cluster.tool("get", "key", *flags) == "new"
+    cluster.connect(0, verb).clear(timeout=PATIENCE)
+    assert read(store, "key") is None
