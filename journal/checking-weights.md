@@ -42,4 +42,4 @@ Three runs at 42721a13 on a quiet VM with 32 Zen 3 cores gave no figure. With GP
 ended within the 190 s that we allowed. Eight or nine cores were busy on average, so they were probably just slow: that processor has no instructions for bfloat16.
 
 In float32, which is now the benchmark's default, DistilGPT2 gave [the figures in the guide](engine-figures.md#vllms-connector) at 58c6b336. Both aims for a request that hits nothing are missed.
-We suspect the list of tensors, which is made between two steps, but have no profile.
+We suspected the list of tensors, which is made between two steps. [A profile](vllm-waits.md#where-the-milliseconds-go) cleared it.

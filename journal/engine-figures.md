@@ -13,6 +13,21 @@ As they stood at 23a02b13. [vllm-waits.md](vllm-waits.md) has what was tried.
 | Another server's prompt, ms | 88, 89, 77; with LMCache on Redis 195, 219, 233 | A third of LMCache's: **missed**, at 0.40 |
 | Handovers that hit | 12 of 12 | met |
 
+After [two changes](vllm-waits.md#where-the-milliseconds-go), with the connector of afb592f4, each cache had ten cores of a
+quiet Zen 3 machine, all at once. **Only one of three runs ended** in the 330 s that we allowed.
+
+| One run, with `--prompts 12` | poolkv | LMCache on Redis | No shared cache | Aim |
+|---|---|---|---|---|
+| The first token when nothing hits, of a plain server's | 105.5% | 119.3% | 97.3% | 105%: **missed** |
+| The throughput then | 101.6% | 91.1% | 94.0% | 95%: met in this run |
+| Another server's prompt, ms | 112 | 245 | 774 | A third of LMCache's: **missed**, at 0.46 |
+| A plain server's hit in its own cache, ms | 96 | 89 | 92 | |
+| Handovers that hit, of 12 | 12 | 11 | 0 | met |
+
+Two plain servers differ by 3 and 6%, so the first two rows settle little. No cache can meet the third aim with this
+prompt and processor: a third is 82 ms, and a hit that moves nothing takes 92, mostly to compute the last 64 tokens.
+Beyond that, poolkv adds 16 ms and LMCache 156.
+
 ## Beside LMCache's Redis backend
 
 `bench/python/lmcache_beside_redis.py` runs `lmcache bench l2 --no-skip-verify` on each in turn. These are milliseconds

@@ -19,6 +19,25 @@ Our first guess for step 1 was the connector's `on_new_request`. But vLLM calls 
 requests that queue, whose answers are the stalest. An early answer is used only if it is under a second old, and its prefix, hashes and length are still the request's.
 It can give no wrong block in any case, since a load makes its keys anew. A synchronous load would remove the last step too, but every running request would wait for the store.
 
+## Where the milliseconds go
+
+With those steps gone, [two aims were still missed](engine-figures.md). We timed each step, check, lookup and load inside real servers of DistilGPT2, on four cores of a busy machine.
+These are the medians of what a first token spent outside the model, less the same for a plain server that took turns with it: 50 misses and 10 hits a trial. They are good only for steering.
+
+| | A miss, ms | Checks in 50 misses | Another server's prompt, ms |
+|---|---|---|---|
+| Before | 9.6 | 53 | 23 |
+| An engine is idle only after 25 ms (993abb14) | 8.4, 9.0 | 28, 26 | 21 |
+| And its only request blocks on the store, for up to 10 ms a step (afb592f4) | 5.5 | 24 | 16 |
+
+- **The list of tensors was a wrong guess.** It takes 1.5 ms for this model, once for each check, so we left it alone, and the check is as strong as it was.
+- **Every gap between two requests counted as idleness**, so a check of 20 ms ran beside each request. Halving the checks gained only about 1 ms, which is within the noise.
+- **vLLM polls by an empty step and a sleep of 1 ms**, so each lookup and load ended 2 or 3 ms late. Blocking can delay a second request by those 10 ms, once in the scheduler and once in the worker. An engine with other
+  requests, or with data-parallel peers, never blocks.
+- What remains of a hit is mostly its load: 28 MB over loopback in 9 to 15 ms. Beginning it with the lookup would gain about 2 ms and cost a copy, so we did not build that.
+- **A slower decode was a wrong guess too.** Steps looked 10 to 20% slower with the connector. But a profile put the difference in the matrix products, which took 10.4 and 14.1 ms on two equal servers with the connector,
+  and 12.8 ms on the plain one. The connector's own calls and vLLM's hooks for it take about 0.4 ms of a step of 22. So one pair of processes cannot resolve 5%.
+
 ## The handover
 
 A decoder found a prefill server's blocks in 0 of 12 prompts: the answer left at once, and the saves waited for the next check of the weights. Now it finds 12 of 12.
