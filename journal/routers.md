@@ -47,12 +47,13 @@ has read its keys from the socket.
 | C++ `locate` | 195 | 621 | 2,613 | 27,984 |
 | C++ `prefetch` returns | 221 | 1,487 | 4,170 | 22,815 |
 | C++, all blocks are here | 1,143 | 2,974 | 29,950 | 351,273 |
-| Python `match` | 280 | 473 | 1,491 | 18,731 |
-| Python `locate` | 307 | 478 | 1,128 | 13,616 |
-| Python `prefetch` returns | 46 | 58 | 178 | 15,208 |
-| Python, all blocks are here | 5,841 | 8,481 | 15,656 | 259,209 |
+| Python `match` | 233 | 476 | 1,247 | 15,287 |
+| Python `locate` | 258 | 486 | 873 | 10,923 |
+| Python `prefetch` returns | 30 | 57 | 127 | 12,711 |
+| Python, all blocks are here | 2,602 | 1,358 | 13,579 | 225,601 |
 
-There a restore of four blocks took 0.5 ms, and 5.1 ms beside that flood, whose 24 processes shared the four cores.
+There a restore of four blocks took 0.45 ms, and 0.64 beside that flood, with a p99 of 0.7 and 2.9 ms. The flood now held
+170 MiB, a third of the pool. Before those two rules, on a busier machine, the median beside it was 5.1 ms.
 
 ## An owner without saved copies
 
