@@ -1,6 +1,7 @@
 #include "bench/replay/figures.h"
 
 #include <algorithm>
+#include <set>
 
 #include "bench/workload/ideal_lru.h"
 #include "protocol/timing.h"
@@ -224,7 +225,19 @@ void add_cpu(const Sample& timed, const Recording& recording, Report& report) {
   report.set("cold_buffers", recording.cold_buffers);
 }
 
-void add_faults(const Sample& restores, const Recording& recording, Report& report) {
+// Faults that are due together are carried out one after another.
+std::set<uint32_t> hosts_struck_at(Duration due, const Trace& trace, const Recording& recording) {
+  std::set<uint32_t> hosts;
+  for (size_t index = 0; const InflictedFault& struck : recording.faults) {
+    if (trace.faults[index++].due == due && struck.host) {
+      hosts.insert(*struck.host);
+    }
+  }
+  return hosts;
+}
+
+void add_faults(const Trace& trace, const Sample& restores, const Recording& recording,
+                Report& report) {
   if (recording.faults.empty()) {
     return;
   }
@@ -232,14 +245,12 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   report.set("calm_restore_us", calm.waits(&Outcome::read));
   report.set("calm_lookup_us", lookups_of(calm));
   report.set("calm_byte_hit_ratio", byte_hit_ratio(calm));
-  for (const auto& [fault, node, host, error] : recording.faults) {
+  for (size_t index = 0; const auto& [fault, node, host, error] : recording.faults) {
+    const std::set<uint32_t> struck = hosts_struck_at(trace.faults[index++].due, trace, recording);
     const Sample others =
-        restores.due(fault.due, fault.due + kAftermath)
-            .where([&, due = fault.due](auto& request, auto&) {
-              return std::ranges::none_of(recording.faults, [&](const auto& struck) {
-                return struck.fault.due == due && struck.host == request.host;
-              });
-            });
+        restores.due(fault.due, fault.due + kAftermath).where([&](auto& request, auto&) {
+          return !struck.contains(request.host);
+        });
     const Duration repairs_begin = fault.due + protocol::kSilentAfter + protocol::kRepairAfterCrash;
     Report row;
     row.set("at_s", in_seconds(fault.due));
@@ -381,7 +392,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   add_cpu(timed, recording, report);
   add_phases(restores_of(timed), report);
   add_prefix_classes(restores_of(timed), report);
-  add_faults(restores_of(timed), recording, report);
+  add_faults(trace, restores_of(timed), recording, report);
   add_rolling(trace, restores_of(timed), recording, capacity, report);
   add_burst_periods(trace, timed, capacity, report);
   add_failures(trace, recording, report);

@@ -24,10 +24,11 @@ FAULTS = {
     "master-cut-off": "10 isolate master_leader",
     "master-starved": "10 starve master_leader",
     "two-killed": "10 kill master_leader,10 kill master_leader",
-    "owner-killed": "10 kill owner 2",
-    "owner-stopped": "10 pause owner 2",
-    "zone-killed": "10 kill owner 3,10 kill owner 7",
-    "zone-stopped": "10 pause owner 3,10 pause owner 7",
+    # Owners come back at the end, or their workers would take 20 s more to time out.
+    "owner-killed": "10 kill owner 2,20 restart owner",
+    "owner-stopped": "10 pause owner 2,20 resume owner",
+    "zone-killed": "10 kill owner 3,10 kill owner 7,20 restart owner,20 restart owner",
+    "zone-stopped": "10 pause owner 3,10 pause owner 7,20 resume owner,20 resume owner",
 }
 MOST_P99, MOST_P999, LEAST_HITS = 1.5, 5.0, 0.95
 MOST_P99_WITHOUT_A_ZONE, MOST_P99_IN_REPAIR = 3.0, 2.0
