@@ -16,6 +16,7 @@ from typing import Any
 
 AGENTS = "agent_trace.jsonl"
 CONVERSATIONS = "conversation_trace.jsonl"
+REPLAY = "replay --owners 8"
 SMALL = "--block-size 256KiB --pool 512MiB"
 # The trace, if any, and the other flags, which end with the load.
 REPLAYS = {
@@ -186,17 +187,27 @@ OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
 FROM_PYTHON = "env PYTHONPATH=tests .venv/bin/python bench/python/remote_restore.py"
 
 
-def broke_off(ran: subprocess.CompletedProcess[str]) -> tuple[int, str]:
-    return 1, "broke off: " + ran.stderr.strip().rpartition("\n")[2]
+class BrokeOff(Exception):
+    def __init__(self, ran: subprocess.CompletedProcess[str]) -> None:
+        super().__init__("broke off: " + ran.stderr.strip().rpartition("\n")[2])
+
+
+def report_of(command: list[str]) -> Report:
+    with tempfile.NamedTemporaryFile() as file:
+        command = [*command, "--json", file.name]
+        ran = subprocess.run(command, capture_output=True, text=True, check=False)
+        if ran.returncode not in (0, WRONG_ANSWERS):
+            raise BrokeOff(ran)
+        return {"wrong_answers": int(ran.returncode == WRONG_ANSWERS), **json.load(file)}
 
 
 def measure(command: list[str], describe: Callable[[Report], str]) -> tuple[int, str]:
-    with tempfile.NamedTemporaryFile() as report:
-        command = [*command, "--json", report.name]
-        ran = subprocess.run(command, capture_output=True, text=True, check=False)
-        if ran.returncode not in (0, WRONG_ANSWERS):
-            return broke_off(ran)
-        return ran.returncode, describe(json.load(report)) + (" WRONG" if ran.returncode else "")
+    try:
+        report = report_of(command)
+    except BrokeOff as error:
+        return 1, str(error)
+    text = describe(report)
+    return (WRONG_ANSWERS, f"{text} WRONG") if report["wrong_answers"] else (0, text)
 
 
 def run_case(case: str, options: argparse.Namespace) -> Iterator[tuple[int, str]]:
@@ -204,7 +215,7 @@ def run_case(case: str, options: argparse.Namespace) -> Iterator[tuple[int, str]
     name, _, load = case.partition("@")
     if name in REPLAYS:
         trace, flags = REPLAYS[name]
-        command = [options.bench, "replay", "--owners", "8", *flags.split()]
+        command = [options.bench, *REPLAY.split(), *flags.split()]
         command[-1] = load or command[-1]
         command += ["--trace", str(Path(options.traces, trace))] if trace else []
         for store in options.stores.split(","):
@@ -215,7 +226,7 @@ def run_case(case: str, options: argparse.Namespace) -> Iterator[tuple[int, str]
         yield measure([options.bench, *flags.split(), *options.flags.split()], describe)
     else:
         ran = subprocess.run(FROM_PYTHON.split(), capture_output=True, text=True, check=False)
-        yield broke_off(ran) if ran.returncode else (0, "; ".join(ran.stdout.splitlines()))
+        yield (1, str(BrokeOff(ran))) if ran.returncode else (0, "; ".join(ran.stdout.splitlines()))
 
 
 def parse_options() -> argparse.Namespace:

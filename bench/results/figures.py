@@ -1,0 +1,24 @@
+"""How several runs' figures are written."""
+
+from collections.abc import Callable, Iterable
+from statistics import median
+
+Worst = Callable[[list[float]], float]
+
+
+def number(value: float) -> str:
+    """With three digits, or all of those before the point."""
+    return f"{value:,.0f}" if value >= 100 else f"{round(value, 4):.3g}"
+
+
+def spread(values: Iterable[float], worst: Worst = max) -> str:
+    """The median, and the worst run if that differs."""
+    runs = list(values)
+    usual, extreme = number(median(runs)), number(worst(runs))
+    return usual if usual == extreme else f"{usual} ({extreme})"
+
+
+def table(headings: Iterable[str], rows: Iterable[Iterable[str]]) -> str:
+    lines = [[cell.replace("|", "\\|") for cell in row] for row in (headings, *rows)]
+    first, *others = (f"| {' | '.join(cells)} |" for cells in lines)
+    return "\n".join([first, "|---" * len(lines[0]) + "|", *others])
