@@ -6,6 +6,7 @@ add_library(poolkv_owner_core STATIC
   copies/copy_table.cc
   copies/evictor.cc
   copies/inheritance.cc
+  copies/kept_line.cc
   integrity/audit_plan.cc
   integrity/revalidator.cc
   integrity/lost_copy_reports.cc

@@ -80,10 +80,9 @@ Hold Copies::add_reservation(uint32_t size) {
   return copy;
 }
 
-std::vector<Hold> Copies::restore(std::span<const CopyTable::Entry> entries) {
+void Copies::restore(std::span<const CopyTable::Entry> entries,
+                     const std::function<void(const Hold&, const Row&)>& on_restored) {
   POOLKV_CHECK(copies_.empty());
-  std::vector<Hold> restored;
-  restored.reserve(entries.size());
   for (size_t index = 0; index < entries.size(); ++index) {
     const auto& [slot, row, age] = entries[index];
     while (copies_.size() <= raw(slot)) {
@@ -101,14 +100,13 @@ std::vector<Hold> Copies::restore(std::span<const CopyTable::Entry> entries) {
     copy.block_state = state_of(copy);
     const uint64_t next = index + 1 < entries.size() ? entries[index + 1].row.offset : UINT64_MAX;
     space_.restore(slot, *copy.extent, next, copy.block_state);
-    restored.emplace_back(copy, review_);
+    on_restored({copy, review_}, row);
   }
   for (const Copy& copy : std::views::reverse(copies_)) {
     if (!copy.in_use) {
       free_slots_.push_back(copy.slot);
     }
   }
-  return restored;
 }
 
 bool Copies::adopt(Copy& copy) {

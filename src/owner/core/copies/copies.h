@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -33,7 +34,8 @@ class Copies : private BlockUsage {
   Hold find_or_add(const protocol::Value& value);
   Hold add_reservation(uint32_t size);
   // Gives a predecessor's rows their slots and their room, before any other copy is added.
-  std::vector<Hold> restore(std::span<const CopyTable::Entry> entries);
+  void restore(std::span<const CopyTable::Entry> entries,
+               const std::function<void(const Hold&, const Row&)>& on_restored);
   // A kept copy has been checked, and may be found. False if this run has another of its value.
   [[nodiscard]] bool adopt(Copy& copy);
   // The key's copy, whole or on its way, if it may be served now.

@@ -4,19 +4,18 @@
 
 namespace poolkv::owner {
 
-Inheritance::Inheritance(Context& context, Copies& copies) : context_(context) {
+Inheritance::Inheritance(Context& context, Copies& copies)
+    : context_(context), kept_(context.table.found().size()) {
   const std::vector<CopyTable::Entry>& entries = context.table.found();
   if (entries.empty()) {
     return;
   }
-  std::vector<Hold> restored = copies.restore(entries);
-  kept_.reserve(entries.size());
-  for (size_t index = 0; index < entries.size(); ++index) {
-    guard(restored[index], entries[index].row);
-    if (entries[index].row.value != WriteId{}) {
-      kept_.push_back(std::move(restored[index]));
+  copies.restore(entries, [this](const Hold& copy, const Row& row) {
+    guard(copy, row);
+    if (row.value != WriteId{}) {
+      kept_.add(copy);
     }
-  }
+  });
   context.table.forget_found();
   hits_end_ = context.alarms.set(context.former_hits_end, [this] { shown_ = {}; });
   transfers_end_ = context.alarms.set(context.former_transfers_end, [this] { sent_.clear(); });

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "owner/core/copies/copies.h"
+#include "owner/core/copies/kept_line.h"
 
 namespace poolkv::owner {
 
@@ -13,9 +14,9 @@ class Inheritance {
  public:
   Inheritance(Context& context, Copies& copies);
 
-  // The copies that a record may name, in the order of their places. Their bytes are unchecked, and
+  // The copies that a record may name. Their bytes are unchecked, and
   // nothing finds them before Copies::adopt. One that is let go before that is given up.
-  std::vector<Hold> take_kept() { return std::exchange(kept_, {}); }
+  KeptLine take_kept() { return std::exchange(kept_, KeptLine()); }
 
   void on_worker_gone(WorkerId worker) { reserved_.erase(worker); }
 
@@ -23,7 +24,7 @@ class Inheritance {
   void guard(const Hold& copy, const Row& row);
 
   Context& context_;
-  std::vector<Hold> kept_;
+  KeptLine kept_;
   std::vector<Hold> shown_;  // The former index may still give hits on them.
   std::vector<Sending> sent_;
   std::map<WorkerId, std::vector<Hold>> reserved_;

@@ -1,7 +1,5 @@
 #include "owner/core/reclaim/reclaimer.h"
 
-#include <map>
-
 #include "base/check.h"
 #include "base/sabotage.h"
 
@@ -17,21 +15,16 @@ constexpr size_t kMostWanted = 4096;
 }  // namespace
 
 Reclaimer::Reclaimer(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
-                     Scrubber& scrubber, const std::vector<Hold>& kept)
+                     Scrubber& scrubber, KeptLine line)
     : context_(context),
       fleet_(fleet),
       copies_(copies),
       scrubber_(scrubber),
-      claims_(context, links) {
-  line_.reserve(kept.size());
-  for (const Hold& copy : kept) {
-    line_.push_back({copy, Offer(copy), copy->pinned});
-  }
-  unchecked_ = line_.size();
-}
+      claims_(context, links),
+      line_(std::move(line)) {}
 
 void Reclaimer::on_wanted(const Digest& key) {
-  if (!places_.contains(key)) {
+  if (!line_.contains(key)) {
     claims_.hurry(key);
   } else if (wanted_.size() < kMostWanted) {
     wanted_.push_back(key);
@@ -59,7 +52,7 @@ void Reclaimer::poll() {
   if (!has_begun_) {
     return;
   }
-  for (Kept& kept : std::exchange(blocked_, {})) {
+  for (KeptCopy& kept : std::exchange(blocked_, {})) {
     claim(std::move(kept));
   }
   if (checking_ == 0 && !line_.empty()) {
@@ -79,24 +72,8 @@ void Reclaimer::begin() {
     context_.host.on_pool_dropped(
         "the masters do not await it: its owner was removed, or has run with another pool since, "
         "or the upgrade was not finished");
-    for (const Kept& kept : std::exchange(line_, {})) {
-      copies_.end(*kept.copy);
-    }
-    unchecked_ = 0;
-  }
-  // Shard by shard, so that claims fill their batches.
-  // Workers wait meanwhile, and a sort would visit each copy many times.
-  std::map<std::pair<bool, GroupId>, std::vector<std::pair<Digest, Kept>>> ranks;
-  for (Kept& kept : line_) {
-    const Digest key = kept.copy->value.key;
-    ranks[{kept.is_urgent, context_.shard_of(key)}].emplace_back(key, std::move(kept));
-  }
-  places_.reserve(line_.size());
-  line_.clear();
-  for (auto& [rank, copies] : ranks) {
-    for (auto& [key, kept] : copies) {
-      places_[key] = line_.size();
-      line_.push_back(std::move(kept));
+    while (!line_.empty()) {
+      copies_.end(*line_.take_next().copy);
     }
   }
 }
@@ -104,38 +81,30 @@ void Reclaimer::begin() {
 void Reclaimer::check_some() {
   uint64_t bytes = 0;
   size_t count = claims_.backlog();
-  const auto take = [&](Kept& kept) {
-    if (kept.copy) {
-      places_.erase(kept.copy->value.key);
-      bytes += kept.copy->value.size;
-      ++count;
-      --unchecked_;
-      check(std::exchange(kept, {}));
-    }
+  const auto take = [&](KeptCopy kept) {
+    bytes += kept.copy->value.size;
+    ++count;
+    check(std::move(kept));
   };
   for (; !wanted_.empty() && bytes < kBytesCheckedAtOnce; wanted_.pop_back()) {
-    if (const auto found = places_.find(wanted_.back()); found != places_.end()) {
-      line_[found->second].is_urgent = true;
-      take(line_[found->second]);
+    if (std::optional<KeptCopy> kept = line_.take(wanted_.back())) {
+      kept->is_urgent = true;
+      take(*std::move(kept));
     }
   }
-  for (; !line_.empty() && bytes < kBytesCheckedAtOnce && count < kMostChecked; line_.pop_back()) {
-    take(line_.back());
-  }
-  if (line_.empty()) {
-    line_.shrink_to_fit();
-    places_ = {};
+  while (!line_.empty() && bytes < kBytesCheckedAtOnce && count < kMostChecked) {
+    take(line_.take_next());
   }
 }
 
-void Reclaimer::check(Kept kept) {
+void Reclaimer::check(KeptCopy kept) {
   if (!enforced(Safeguard::kCheckBeforeReclaim)) {
     claim(std::move(kept));
     return;
   }
   ++checking_;
   const Hold copy = kept.copy;
-  scrubber_.recheck(copy, [this, shared = std::make_shared<Kept>(std::move(kept))] {
+  scrubber_.recheck(copy, [this, shared = std::make_shared<KeptCopy>(std::move(kept))] {
     --checking_;
     if (!shared->copy->ended) {
       claim(std::move(*shared));
@@ -144,7 +113,7 @@ void Reclaimer::check(Kept kept) {
 }
 
 // This run may have come by the value in another way meanwhile.
-void Reclaimer::claim(Kept kept) {
+void Reclaimer::claim(KeptCopy kept) {
   const protocol::Value value = kept.copy->value;
   const Hold other = copies_.find(value.id);
   if (other && other->role == Role::kSaved) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "owner/core/copies/kept_line.h"
 #include "owner/core/integrity/scrubber.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/reclaim/claims.h"
@@ -12,7 +13,7 @@ namespace poolkv::owner {
 class Reclaimer {
  public:
   Reclaimer(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
-            Scrubber& scrubber, const std::vector<Hold>& kept);
+            Scrubber& scrubber, KeptLine line);
 
   void on_wanted(const Digest& key);
   // Call it after the copy has taken in the shard's Saved, Released or Revoke.
@@ -20,22 +21,17 @@ class Reclaimer {
   void on_cut_off(GroupId shard) { claims_.on_cut_off(shard); }
   void poll();
 
-  size_t unreclaimed() const { return unchecked_ + checking_ + blocked_.size() + claimed_.size(); }
+  size_t unreclaimed() const {
+    return line_.size() + checking_ + blocked_.size() + claimed_.size();
+  }
   // Whether the masters need await its predecessors no longer.
   bool is_over() const;
 
  private:
-  // To a stopping owner each counts as a value's last copy.
-  struct Kept {
-    Hold copy;
-    Offer offer;
-    bool is_urgent = false;
-  };
-
   void begin();
   void check_some();
-  void check(Kept kept);
-  void claim(Kept kept);
+  void check(KeptCopy kept);
+  void claim(KeptCopy kept);
 
   Context& context_;
   const Fleet& fleet_;
@@ -44,13 +40,11 @@ class Reclaimer {
   Claims claims_;
 
   bool has_begun_ = false;
-  std::vector<Kept> line_;  // The last is next. Those that were wanted have left gaps.
-  size_t unchecked_ = 0;
-  absl::flat_hash_map<Digest, size_t> places_;  // In the line.
+  KeptLine line_;
   std::vector<Digest> wanted_;
   size_t checking_ = 0;
-  std::vector<Kept> blocked_;  // By an undecided write of the same value.
-  absl::flat_hash_map<WriteId, Kept> claimed_;
+  std::vector<KeptCopy> blocked_;  // By an undecided write of the same value.
+  absl::flat_hash_map<WriteId, KeptCopy> claimed_;
 };
 
 }  // namespace poolkv::owner
