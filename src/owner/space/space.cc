@@ -51,7 +51,7 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
 void Space::restore(SlotId slot, Extent extent, uint64_t next, BlockState state) {
   const uint64_t limit = std::min(next, blocks_.layout().segment_at(extent.offset).end);
   const uint32_t room = std::min<uint64_t>(footprint(extent.size), limit - extent.offset);
-  blocks_.add(slot, {extent.offset, Time{}, extent.size, room, state});
+  blocks_.restore(slot, {extent.offset, Time{}, extent.size, room, state}, next);
 }
 
 // The tightest fit. Cached copies are spared while there is plenty of empty space.

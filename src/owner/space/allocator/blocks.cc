@@ -10,6 +10,12 @@ void Blocks::add(SlotId slot, const Block& block) {
   enter(slot);
 }
 
+void Blocks::restore(SlotId slot, const Block& block, uint64_t next) {
+  blocks_[slot] = block;
+  layout_.restore(block.range(), slot, next);
+  enter(slot);
+}
+
 void Blocks::remove(SlotId slot) {
   POOLKV_CHECK(!blocks_[slot].is_moving);
   leave(slot);

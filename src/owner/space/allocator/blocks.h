@@ -51,7 +51,8 @@ class Blocks {
 
   Blocks(uint64_t pool_bytes, BlockUsage& usage) : layout_(pool_bytes), usage_(usage) {}
 
-  void add(SlotId slot, const Block& block);  // Within a hole.
+  void add(SlotId slot, const Block& block);                     // Within a hole.
+  void restore(SlotId slot, const Block& block, uint64_t next);  // See Layout::restore.
   void remove(SlotId slot);
   // Sends the block to the back of the queue.
   void set_state(SlotId slot, BlockState state, Queue queue, Time since);

@@ -30,6 +30,16 @@ void Layout::occupy(Range range, SlotId slot) {
   by_end_.emplace(range.end, Entry{static_cast<uint32_t>(range.size()), slot});
 }
 
+void Layout::restore(Range range, SlotId slot, uint64_t next) {
+  by_end_.emplace_hint(by_end_.end(), range.end, Entry{static_cast<uint32_t>(range.size()), slot});
+  adjoining_bytes_ += range.size();
+  if (range.end != next || next % pool::kSegmentBytes == 0) {
+    const Range run{range.end - std::exchange(adjoining_bytes_, 0), range.end};
+    holes_.remove(run);
+    free_ranges_.remove(run);
+  }
+}
+
 void Layout::vacate(Range range) {
   POOLKV_CHECK(by_end_.erase(range.end) == 1);
   holes_.add(range);

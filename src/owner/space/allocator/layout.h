@@ -23,6 +23,9 @@ class Layout {
 
   void occupy(Range range, SlotId slot);  // Within a hole.
   void vacate(Range range);               // Of a block that is not spare.
+  // Occupies an empty pool from its start. `next` is where the next block begins. Blocks that
+  // adjoin leave the holes together, with the last of them.
+  void restore(Range range, SlotId slot, uint64_t next);
   // Counts a stretch as free, or no longer, whatever lies in it.
   void offer(Range range) { free_ranges_.add(range); }
   void withhold(Range range) { free_ranges_.remove(range); }
@@ -45,6 +48,7 @@ class Layout {
   uint64_t bytes_;
   uint64_t smallest_block_;
   absl::btree_map<uint64_t, Entry> by_end_;
+  uint64_t adjoining_bytes_ = 0;  // Restored, and still among the holes.
   RangeSet holes_;
   RangeSet free_ranges_;
 };
