@@ -8,6 +8,7 @@
 #   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 6 GB
 #   make test-deploy        the wheels, the image and the chart, on a real control plane; needs root
 #   make compare            poolkv beside its peers, on chat and on each file in TRACES; takes long
+#   make results            docs/results.md and its chart, from chat and TRACES; wants 32 cores
 #   make bench-gpu          the connector's copies to and from a GPU, against a pinned copy
 #   make bench-vllm         `vllm bench serve` on two servers, with poolkv and with other caches
 #   make fuzz               each fuzzer, for FUZZ_SECONDS
@@ -51,7 +52,7 @@ UV_INSTALL = $(VENV)/bin/uv pip install --quiet --system-certs --no-deps --pytho
 .PHONY: build demo test lint format clean work
 .PHONY: test-programs test-units test-models test-clusters test-faults sabotaged test-sabotage
 .PHONY: test-integrations test-engines test-serving
-.PHONY: bench-gpu bench-vllm fuzz fuzzers package compare peers small-peers
+.PHONY: bench-gpu bench-vllm fuzz fuzzers package compare results peers small-peers
 .PHONY: programs python released everything engines packages tools-test tools-lint
 .PHONY: wheel image chart test-deploy tools-wheel tools-deploy
 
@@ -119,6 +120,11 @@ bench-gpu: programs $(ENGINES)/has-poolkv
 
 compare: peers
 	scripts/compare $(TRACES) -- $(COMPARE_FLAGS)
+
+results: peers
+	$(PYTHON) -m bench.results measure --commit "$$(git describe --always --dirty)" $(TRACES) \
+	  >build/results.jsonl
+	$(PYTHON) -m bench.results render build/results.jsonl
 
 # The benchmark is built last, since its session for openYuanrong needs that wheel's headers.
 peers: small-peers $(PEERS)/requirements

@@ -51,7 +51,7 @@ def mishaps(rounds: Rounds) -> str:
         counts = {
             "**Wrong answers**": sum(run.wrong_answers for run in runs),
             "Failed requests": sum(run.failed_requests for run in runs),
-            "Runs that broke off": len(rounds) * len(rounds.workloads) - len(runs),
+            "Broken runs": len(rounds) * len(rounds.workloads) - len(runs),
         }
         sentences += [f"{what} of {store}: {count}." for what, count in counts.items() if count]
     other = "other " * bool(sentences)
