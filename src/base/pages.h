@@ -1,6 +1,10 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -13,6 +17,18 @@ inline void touch_pages(ByteSpan bytes, size_t page_bytes = 4 * kKiB) {
         *static_cast<const volatile std::byte*>(bytes.data());
     const size_t rest = page_bytes - reinterpret_cast<uintptr_t>(bytes.data()) % page_bytes;
     bytes = bytes.subspan(std::min(bytes.size(), rest));
+  }
+}
+
+// For so many reserved items that are about to be filled in, since a fault for each small page
+// would take longer than that.
+template <class T>
+void prefer_huge_pages(std::vector<T>& items, size_t count) {
+  constexpr size_t kHugePage = 2 * kMiB;
+  void* begin = items.data();
+  size_t bytes = count * sizeof(T);
+  if (std::align(kHugePage, kHugePage, begin, bytes) != nullptr) {
+    madvise(begin, bytes - bytes % kHugePage, MADV_HUGEPAGE);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/pages.h"
 #include "base/sabotage.h"
 #include "protocol/timing.h"
 
@@ -37,7 +38,9 @@ void erase_if_names(absl::flat_hash_map<Key, SlotId>& index, const Key& key, Slo
 }  // namespace
 
 Copies::Copies(Context& context, MasterLinks& links)
-    : context_(context), links_(links), space_(context.identity.pool_bytes, *this) {}
+    : context_(context), links_(links), space_(context.identity.pool_bytes, *this) {
+  copies_.reserve(pool::slot_limit(context.identity.pool_bytes));
+}
 
 const Copy* Copies::peek(WriteId value) const {
   const auto found = by_value_.find(value);
@@ -83,8 +86,10 @@ Hold Copies::add_reservation(uint32_t size) {
 void Copies::restore(std::span<const CopyTable::Entry> entries,
                      const std::function<void(const Hold&, const Row&)>& on_restored) {
   POOLKV_CHECK(copies_.empty());
+  prefer_huge_pages(copies_, entries.size());
   for (size_t index = 0; index < entries.size(); ++index) {
     const auto& [slot, row, age] = entries[index];
+    POOLKV_CHECK(raw(slot) < copies_.capacity());
     while (copies_.size() <= raw(slot)) {
       copies_.push_back({.slot = static_cast<SlotId>(copies_.size())});
     }

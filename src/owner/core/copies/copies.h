@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -25,7 +24,7 @@ class Copies : private BlockUsage {
   size_t size() const { return copies_.size() - free_slots_.size(); }
   // For inspection only. Null if there is no such copy.
   const Copy* peek(WriteId value) const;
-  const std::deque<Copy>& by_slot() const { return copies_; }
+  const std::vector<Copy>& by_slot() const { return copies_; }
   std::span<const SlotId> in_shard(GroupId shard) const;
 
   // Each of these gives an empty Hold if there is no such copy, or no slot for a new one.
@@ -104,7 +103,7 @@ class Copies : private BlockUsage {
   MasterLinks& links_;
   Space space_;
 
-  std::deque<Copy> copies_;  // By slot.
+  std::vector<Copy> copies_;  // By slot. It has room for all, so none ever moves.
   std::vector<SlotId> free_slots_;
   absl::flat_hash_map<WriteId, SlotId> by_value_;
   absl::flat_hash_map<Digest, SlotId> by_key_;  // The copy that was last granted.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/pages.h"
 #include "pool/shared_index_writer.h"
 
 namespace poolkv::owner {
@@ -162,6 +163,7 @@ Result<> CopyTable::check_header() {
 
 Result<> CopyTable::find_rows() {
   found_.reserve(shape_.rows);
+  prefer_huge_pages(found_, shape_.rows);
   for (uint32_t slot = 0; slot < shape_.rows; ++slot) {
     const auto& [cell, age] = line(slot);
     if (!cell.is_intact(memory_)) {
