@@ -14,7 +14,7 @@ from pathlib import Path
 
 from filling import Share, shares_of
 
-from harness import BIN, PATIENCE, Cluster, wait_until
+from harness import BIN, Cluster, wait_until
 
 VALUE_BYTES = 64
 LONGEST_REPAIR = 300

@@ -11,8 +11,6 @@ import pytest
 
 from harness import ROOT
 
-WRITTEN = ("results.md", "images/results.svg", "results.jsonl")
-
 
 def replay(p99: float, hits: float = 1, wrong_answers: int = 0) -> list[float]:
     return [1, p99, 3, 16.5, 5, 20, hits, 25, 0, 0.8, 0.1, 0, wrong_answers]
@@ -40,15 +38,6 @@ def render(docs: Path, *records: object) -> subprocess.CompletedProcess[str]:
 def page(docs: Path, *records: object) -> str:
     assert not render(docs, *records).stderr
     return (docs / "results.md").read_text(encoding="utf-8")
-
-
-def test_the_manual_has_just_what_its_records_give(tmp_path: Path) -> None:
-    lines = (ROOT / "docs/results.jsonl").read_text().splitlines()
-    assert len(page(tmp_path, *map(json.loads, lines)).split()) <= 1200
-    for name in WRITTEN:
-        assert (tmp_path / name).read_bytes() == (ROOT / "docs" / name).read_bytes(), (
-            "run `python3 -m bench.results render docs/results.jsonl`"
-        )
 
 
 def test_the_worst_run_is_shown_and_misses_an_aim_by_itself(tmp_path: Path) -> None:

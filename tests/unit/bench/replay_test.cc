@@ -186,6 +186,18 @@ TEST(Replay, LeavesOutWhatIsDueWhileAWorkerIsDead) {
   EXPECT_EQ(report.number("timed_requests"), 1);
 }
 
+TEST(Replay, HostsThatFailTogetherAreNoneOfTheOthers) {
+  const Report report = replay(R"(
+{"t_us": 0, "op": "fault", "what": "pause", "role": "worker", "host": 0, "worker": 0}
+{"t_us": 0, "op": "fault", "what": "pause", "role": "worker", "host": 1, "worker": 0}
+{"t_us": 500000, "host": 0, "op": "get", "keys": ["a"]}
+{"t_us": 500000, "host": 1, "op": "get", "keys": ["a"]}
+)",
+                               Flaw::kNone);
+  EXPECT_EQ(report.number("timed_requests"), 2);
+  EXPECT_EQ(report.rows("faults").front().number("other_hosts_restore_us.count"), 0);
+}
+
 TEST(Victims, AnUndoGoesToTheNodeLastHit) {
   Victims victims;
   EXPECT_EQ(victims.choose(Mishap::kRestart, 7), 7);

@@ -102,5 +102,32 @@ TEST_F(ReclaimTest, AnOwnerWhoseKeeperGoesDrainsAfterAll) {
   pass_until([&] { return heir().links().has_every_lease(rig_.now()); });
 }
 
+TEST(KeptLine, GivesThePinnedFirstAndEachShardsCopiesTogether) {
+  std::vector<owner::Copy> copies(10'000);
+  std::vector<SlotId> review;
+  owner::KeptLine line(copies.size());
+  Random random(1);
+  for (owner::Copy& copy : copies) {
+    copy.value.key = {random.next(), random.next()};
+    copy.pinned = line.size() % 2 == 0;
+    line.add({copy, review});
+  }
+  for (const owner::Copy& wanted : std::span(copies).first(100)) {
+    const auto taken = line.take(wanted.value.key);
+    EXPECT_TRUE(taken && &*taken->copy == &wanted);
+    EXPECT_FALSE(line.contains(wanted.value.key));
+  }
+  ASSERT_EQ(line.size(), 9900);
+  while (!line.empty()) {
+    std::set<GroupId> shards;
+    for (int count = 0; count < 495; ++count) {
+      const owner::KeptCopy next = line.take_next();
+      EXPECT_EQ(next.is_urgent, line.size() >= 4950);
+      shards.insert(shard_of(next.key, 8));
+    }
+    EXPECT_LE(shards.size(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace poolkv
