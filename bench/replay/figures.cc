@@ -145,6 +145,22 @@ void add_phases(const Sample& restores, Report& report) {
   }
 }
 
+// What the restores beyond the p99 waited for, on average.
+void add_tail(const Sample& restores, Report& report) {
+  const std::chrono::duration<double, std::micro> p99(
+      restores.waits(&Outcome::read).percentile_us(0.99));
+  const Sample tail = restores.where([&](auto&, auto& one) { return one.read >= p99; });
+  const auto add_mean = [&](std::string_view name, auto wait) {
+    const uint64_t sum = tail.sum([&](auto& one) { return wait(one) / 1us; });
+    report.set("tail.mean_us." + std::string(name), ratio(sum, tail.size()));
+  };
+  report.set("tail.mean_bytes", ratio(tail.sum(&Outcome::verified_bytes), tail.size()));
+  add_mean("start", [](auto& one) { return one.started; });
+  for (const protocol::ReadPhase& phase : protocol::kReadPhases) {
+    add_mean(phase.name, [&](auto& one) { return one.phases.*phase.time; });
+  }
+}
+
 void add_prefix_classes(const Sample& restores, Report& report) {
   uint64_t least = 0;
   for (const uint64_t most : kPrefixClasses) {
@@ -391,6 +407,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   report.set("saved_fill", recording.mean_fill.saved);
   add_cpu(timed, recording, report);
   add_phases(restores_of(timed), report);
+  add_tail(restores_of(timed), report);
   add_prefix_classes(restores_of(timed), report);
   add_faults(trace, restores_of(timed), recording, report);
   add_rolling(trace, restores_of(timed), recording, capacity, report);

@@ -52,6 +52,20 @@ std::string waits_text(const Report& report) {
   return table_text(table);
 }
 
+std::string tail_text(const Report& report) {
+  std::string text = fmt::format("{:.1f} MiB", report.number("tail.mean_bytes") / (1 << 20));
+  const auto add = [&](std::string_view part) {
+    if (const double wait = report.number(fmt::format("tail.mean_us.{}", part)); wait > 0) {
+      text += fmt::format(", {} {}", part, wait_text(wait));
+    }
+  };
+  add("start");
+  for (const protocol::ReadPhase& phase : protocol::kReadPhases) {
+    add(phase.name);
+  }
+  return text;
+}
+
 std::string facts_text(const Report& report) {
   const auto percent = [&](const char* path) { return 100 * report.number(path); };
   const auto number = [&](const char* path) { return report.number(path); };
@@ -68,6 +82,9 @@ std::string facts_text(const Report& report) {
        fmt::format("{:.2f}% of {} requests in {:.1f} s, with {} backlog", percent("served_share"),
                    number("timed_requests"), number("timed_seconds"),
                    number("backlog_grows") > 0 ? "a growing" : "no growing"));
+  if (number("tail.mean_bytes") > 0) {
+    line("Slowest 1%", tail_text(report));
+  }
   line("Byte hits", fmt::format("{:.1f}% (an ideal LRU: {:.1f}%); {:.0f}% of hits were local",
                                 percent("byte_hit_ratio"), percent("ideal_lru_byte_hit_ratio"),
                                 percent("local_hit_share")));
