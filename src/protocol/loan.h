@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/format.h"
 #include "base/sabotage.h"
+#include "base/trial.h"
 
 namespace poolkv::protocol {
 
@@ -22,7 +23,7 @@ inline constexpr size_t kMostStreams = 24;
 // costs wake-ups at both ends, so the best n grows as the square root of the bytes.
 inline size_t streams_for(uint64_t bytes) {
   constexpr double kCostOfAStream = 384 * kKiB;
-  const double best = std::sqrt(static_cast<double>(bytes) / kCostOfAStream);
+  const double best = std::sqrt(static_cast<double>(bytes) / kCostOfAStream / TRIAL(STREAMS, 1));
   return std::clamp<size_t>(static_cast<size_t>(best), 1, kMostStreams);
 }
 

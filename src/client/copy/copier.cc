@@ -4,6 +4,7 @@
 
 #include "client/copy/scatter.h"
 #include "client/errors.h"
+#include "base/trial.h"
 
 namespace poolkv::client {
 namespace {
@@ -167,7 +168,7 @@ void Copier::fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks) {
     }
   }
   const Time began = Clock::now();
-  const size_t threads = std::max(protocol::streams_for(remote_bytes + bytes_in(chunks)),
+  const size_t threads = std::max(protocol::streams_for(remote_bytes + bytes_in(chunks) / TRIAL(LOCAL, 1)),
                                   std::min(links.size(), remote_bytes / kBytesWorthAThread));
   connection_.copy_threads().run(links.size() + chunks.size(), threads, deadline_,
                                  [&](size_t task, CopyThreads::Permit& permit) {
