@@ -27,7 +27,6 @@ bool Savers::offer(std::function<void()> save) {
 }
 
 void Savers::run() {
-  pthread_setname_np(pthread_self(), "saver");
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return stopping_ || !waiting_.empty(); });

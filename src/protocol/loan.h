@@ -11,7 +11,6 @@
 #include "base/clock.h"
 #include "base/format.h"
 #include "base/sabotage.h"
-#include "base/trial.h"
 
 namespace poolkv::protocol {
 
@@ -23,7 +22,7 @@ inline constexpr size_t kMostStreams = 24;
 // costs wake-ups at both ends, so the best n grows as the square root of the bytes.
 inline size_t streams_for(uint64_t bytes) {
   constexpr double kCostOfAStream = 384 * kKiB;
-  const double best = std::sqrt(static_cast<double>(bytes) / kCostOfAStream / TRIAL(STREAMS, 1));
+  const double best = std::sqrt(static_cast<double>(bytes) / kCostOfAStream);
   return std::clamp<size_t>(static_cast<size_t>(best), 1, kMostStreams);
 }
 

@@ -4,7 +4,6 @@
 
 #include "client/copy/scatter.h"
 #include "client/errors.h"
-#include "base/trial.h"
 
 namespace poolkv::client {
 namespace {
@@ -168,7 +167,7 @@ void Copier::fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks) {
     }
   }
   const Time began = Clock::now();
-  const size_t threads = std::max(protocol::streams_for(remote_bytes + bytes_in(chunks) / TRIAL(LOCAL, 1)),
+  const size_t threads = std::max(protocol::streams_for(remote_bytes + bytes_in(chunks)),
                                   std::min(links.size(), remote_bytes / kBytesWorthAThread));
   connection_.copy_threads().run(links.size() + chunks.size(), threads, deadline_,
                                  [&](size_t task, CopyThreads::Permit& permit) {

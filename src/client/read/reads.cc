@@ -7,8 +7,6 @@
 #include "client/copy/copier.h"
 #include "client/errors.h"
 #include "client/read/probes.h"
-#include "base/trial.h"
-#include "base/scheduling.h"
 
 namespace poolkv {
 namespace {
@@ -99,10 +97,6 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
   verdict = verdict ? check_keys(keys) : verdict;
   Deadline deadline(timeout);
   const ReportAtEnd report(*connection_, deadline.stopwatch());
-  struct Brief {
-    Brief() { if (TRIAL(CALLER, 0)) set_time_slice(TRIAL(CALLER, 0) * 1us); }
-    ~Brief() { if (TRIAL(CALLER, 0)) set_time_slice(0s); }
-  } brief;
   std::vector<size_t> sizes;
   Copier copier(*connection_, keys, buffers, Want::kPrefix, deadline);
   const std::vector<size_t> indexes = all_indexes(keys);

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/format_mark.h"
-#include "base/trial.h"
 
 namespace poolkv::consensus {
 
@@ -165,10 +164,6 @@ Result<> FileLog::write(ByteSpan records) {
     }
     segment_ = std::move(*next);
     offset_ = 0;
-    if (TRIAL(ZEROS, 0) && lseek(segment_.get(), 0, SEEK_END) == 0) {
-      const Bytes zeros(TRIAL(ZEROS, 0) * kKiB);
-      for (uint64_t at = 0; at < kSegmentBytes; at += zeros.size()) (void)write_at(segment_, at, zeros);
-    }
   }
   Result<> result = write_at(segment_, offset_, records);
   if (result && (result = sync(segment_))) {

@@ -8,8 +8,6 @@
 #include "base/checksum.h"
 #include "base/scheduling.h"
 #include "service/units.h"
-#include "base/trial.h"
-#include "base/spinning_mutex.h"
 
 namespace poolkv::owner {
 namespace {
@@ -24,13 +22,6 @@ std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
     segments.push_back({segment.file.get(), segment.mapping.bytes()});
   }
   return segments;
-}
-
-void take(std::mutex& mutex) {
-  for (int tries = 0; tries < TRIAL(SPIN, 0); ++tries, relax()) {
-    if (mutex.try_lock()) return;
-  }
-  mutex.lock();
 }
 
 }  // namespace
@@ -79,14 +70,12 @@ Daemon::~Daemon() {
 
 template <class Event>
 void Daemon::tell(Event event) {
-  take(mutex_);
-  const std::lock_guard lock(mutex_, std::adopt_lock);
+  const std::lock_guard lock(mutex_);
   event(Clock::now());
 }
 
 void Daemon::act() {
-  take(mutex_);
-  std::unique_lock lock(mutex_, std::adopt_lock);
+  std::unique_lock lock(mutex_);
   const Time next = core_.poll(Clock::now());
   const uint64_t poll = ++polls_;
   awaits_lookup_ = core_.awaits_lookup();
@@ -122,7 +111,6 @@ Daemon::Ending Daemon::run() {
     loop_.poll_until(awaits_lookup_ ? last_read_ + PollBudget::kLongestPoll : Time{});
   });
   set_time_slice(kBriefSlice);
-  if (TRIAL(SPLIT, 0)) trial_confine(TRIAL(SPLIT, 0), 32);
   loop_.run();
   parts_.kept->give_up();  // Before the core is taken apart.
   return ending_;

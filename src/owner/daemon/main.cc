@@ -7,7 +7,6 @@
 #include "owner/daemon/fresh_start.h"
 #include "service/monitor.h"
 #include "service/units.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 namespace {
@@ -89,10 +88,6 @@ int run(const Options& options, char** argv) {
 }  // namespace poolkv::owner
 
 int main(int argc, char** argv) {
-  if (TRIAL(HUGE, 0) && !getenv("GLIBC_TUNABLES")) {
-    setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=1000:glibc.malloc.arena_max=4:glibc.malloc.top_pad=8388608:glibc.malloc.mxfast=0", 0);
-    execv(argv[0], argv);
-  }
   poolkv::owner::Options options;
   poolkv::service::Flags flags("poolkv-owner",
                                "Holds one host's part of the pool, and serves its workers.");

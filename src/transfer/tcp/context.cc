@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -33,8 +32,8 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
       pool_(std::move(pool)),
       small_reads_(make_crew("small-reads", options, 8, /*spare=*/false,
                              {2 * kBriefSlice, Waking::kAtOnce, options.spin})),
-      large_reads_(make_crew("large-reads", options, 2, /*spare=*/true, {TRIAL(LARGE, 1000) * 1us, TRIAL(LARGE, 0) ? Waking::kAtOnce : Waking::kInTurn})),
-      background_(make_crew("saves-repair", options, TRIAL(SAVECORES, 4), /*spare=*/false, {3ms, Waking::kInTurn})) {}
+      large_reads_(make_crew("large-reads", options, 2, /*spare=*/true, {1ms, Waking::kInTurn})),
+      background_(make_crew("saves-repair", options, 4, /*spare=*/false, {3ms, Waking::kInTurn})) {}
 
 PoolRange Context::locate(Extent extent) const {
   if (extent.size == 0) {

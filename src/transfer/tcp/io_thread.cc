@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "base/check.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -82,13 +81,6 @@ void IoThread::start_locked() {
 void IoThread::work() {
   pthread_setname_np(pthread_self(), name_);
   set_time_slice(scheduling_.time_slice, scheduling_.waking);
-  if (name_[1] == 'a' && TRIAL(IDLE, 0)) {
-    sched_param none{};
-    sched_setscheduler(0, SCHED_IDLE, &none);
-  }
-  if (TRIAL(SPLIT, 0)) {
-    name_[1] == 'a' ? trial_confine(0, TRIAL(SPLIT, 0)) : trial_confine(TRIAL(SPLIT, 0), 32);
-  }
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};

@@ -1,5 +1,4 @@
 #include "transfer/tcp/link.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -80,7 +79,7 @@ void Link::open(Channel channel) {
 void Link::join_lane(Urgency lane) {
   lane_ = lane;
   channel_->set_priority(lane);
-  move_to(TRIAL(FIRST, 0) && lane == Urgency::kSave ? context_.threads(lane).first() : context_.threads(lane).next_in_turn());
+  move_to(context_.threads(lane).next_in_turn());
 }
 
 void Link::set_busy(bool busy) {

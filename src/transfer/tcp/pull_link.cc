@@ -1,7 +1,6 @@
 #include "transfer/tcp/pull_link.h"
 
 #include "base/checksum.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -152,10 +151,6 @@ Link::Next PullLink::exchange() {
     return Next::kClose;
   }
   const Next after_reading = read_replies();
-  if (TRIAL(LOWAT, 0) && lane() == Urgency::kSave && after_reading == Next::kAwaitInput) {
-    const int mark = std::clamp<int>(replies_->rest_of_chunk(), 1, 256 * kKiB);
-    if (std::exchange(mark_, mark) != mark) setsockopt(channel_->socket(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
-  }
   end_run_of_events();
   return std::max({after_writing, after_reading, can_ask() ? Next::kMoreToDo : Next::kAwaitInput});
 }
@@ -254,7 +249,6 @@ Link::Next PullLink::read_replies() {
       return reject();
     }
     is_within_chunk_ = replies_->is_within_chunk();
-    if (TRIAL(YIELD, 0) && lane() == Urgency::kSave) sched_yield();
   }
   return Next::kMoreToDo;
 }

@@ -121,7 +121,6 @@ class PullLink : public Link, private ReplyStream::Receiver {
   std::optional<Handback> handback_;
 
   // The rest belongs to the turn.
-  int mark_ = 1;
   bool has_dialled_ = false;
   bool has_closed_ = false;
   Time first_heard_ = Time::max();

@@ -1,5 +1,4 @@
 #include "transfer/tcp/serve_link.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -217,7 +216,6 @@ Link::Next ServeLink::write_chunks() {
       moved += *written;
     }
     release_if_unwanted(std::exchange(chunk_ask_, {}));
-    if (TRIAL(YIELD, 0) && lane() == Urgency::kSave) sched_yield();
   }
   return Next::kMoreToDo;
 }

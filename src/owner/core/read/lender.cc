@@ -2,7 +2,6 @@
 
 #include "base/sabotage.h"
 #include "owner/core/read/attempts.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -19,7 +18,7 @@ constexpr Duration kTimeOfAnAsk = 5us;
 Duration patience_for(const PlannedLink& link, size_t attempt) {
   return std::max(wait_for_a_source(attempt, link.others_delay),
                   transfer::kRoundTripsToAnswer * link.spare.round_trip) +
-         static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk + TRIAL(PATIENCE, 0) * 1ms;
+         static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk;
 }
 
 // For so long a stopped worker keeps blocks in place on other hosts. A read that is slower than

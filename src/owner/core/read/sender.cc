@@ -1,7 +1,6 @@
 #include "owner/core/read/sender.h"
 
 #include "base/sabotage.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -77,7 +76,7 @@ void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
   }
   DirectReader& reader =
       direct_readers_.try_emplace(route.value, DirectReader{route.reader}).first->second;
-  if (reader.owner != route.reader && !TRIAL(READERS, 0)) {
+  if (reader.owner != route.reader) {
     ++context_.counters.capped_pulls;
     context_.transport.decline(id);
     return;

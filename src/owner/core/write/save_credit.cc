@@ -1,7 +1,6 @@
 #include "owner/core/write/save_credit.h"
 
 #include <cmath>
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -34,7 +33,7 @@ void SaveCredit::Release::operator()(SaveCredit* credit) const {
 SaveCredit::SaveCredit(Context& context, const MasterLinks& links)
     : context_(context),
       links_(links),
-      most_(std::min(context.identity.pool_bytes / TRIAL(CREDIT, kMostOfPool), kMostCredit)),
+      most_(std::min(context.identity.pool_bytes / kMostOfPool, kMostCredit)),
       delivered_(static_cast<double>(most_)),
       seconds_(in_seconds(kFirstGuess)) {}
 

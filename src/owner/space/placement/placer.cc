@@ -7,13 +7,12 @@
 
 #include "base/scattered.h"
 #include "owner/space/tuning.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
 std::vector<Incarnation> Placer::probes_for(uint64_t bytes, std::span<const Incarnation> live,
                                             Incarnation self) {
-  const uint64_t bytes_per_probe = std::min(pool_bytes_ / TRIAL(PROBE, 256) + 1, kMostBytesPerProbe);
+  const uint64_t bytes_per_probe = std::min(pool_bytes_ / kPoolPerProbe + 1, kMostBytesPerProbe);
   bytes_since_probe_ += bytes;
   const size_t others = live.size() - (std::ranges::binary_search(live, self) ? 1 : 0);
   const size_t count = std::min({bytes_since_probe_ / bytes_per_probe, kPlacementChoices, others});
