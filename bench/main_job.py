@@ -57,10 +57,6 @@ def describe_replay(report: Report) -> str:
     for name in ("wrong_answers", "failed_requests", "abandoned_requests", "cold_buffers"):
         if report.get(name):
             text += f" {name.partition('_')[0]}={report[name]}"
-    tail = report["tail"]
-    text += f" {tail['mean_bytes'] / 2**20:.0f}M:" + ",".join(
-        f"{us / 1e3:.1f}" for name, us in tail["mean_us"].items() if name != "connecting"
-    ) + " c" + ",".join(f"{report['cores'].get(part, 0):.2f}" for part in ("workers", "owners", "masters"))
     if not report["kept_up"]:
         text += " behind"
     for period, part in report.get("burst", {}).items():

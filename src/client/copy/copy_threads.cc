@@ -4,7 +4,6 @@
 #include "base/scheduling.h"
 #include "client/copy/checked_copy.h"
 #include "client/threads.h"
-#include "base/trial.h"
 
 namespace poolkv::client {
 namespace {
@@ -150,8 +149,6 @@ void CopyThreads::dismiss(Job& job) {
 }
 
 void CopyThreads::serve() {
-  if (TRIAL(APART, 0) & 1)
-  keep_apart();
   for (std::unique_lock lock(mutex_);; ++asleep_) {
     invited_.wait(lock, [this] { return closing_ || called_ > 0; });
     if (closing_) {

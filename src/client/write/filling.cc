@@ -4,7 +4,6 @@
 #include "client/copy/checked_copy.h"
 #include "client/errors.h"
 #include "client/write/writable_rooms.h"
-#include "base/scheduling.h"
 
 namespace poolkv::client {
 namespace {
@@ -17,7 +16,6 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
     const auto step = [&](size_t offset, size_t length) {
       pool::map_ahead(buffer.subspan(offset, length));  // Or each page's first write would fault.
       checksum = copy_into_pool(piece.subspan(offset, length), buffer.data() + offset, checksum);
-      give_way();
     };
     if (!deadline.copy_in_steps(piece.size(), step)) {
       return late_copy_error(ErrorCode::kRefused);

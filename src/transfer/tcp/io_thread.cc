@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "base/check.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -82,10 +81,6 @@ void IoThread::start_locked() {
 void IoThread::work() {
   pthread_setname_np(pthread_self(), name_);
   set_time_slice(scheduling_.time_slice, scheduling_.waking);
-  if (TRIAL(APART, 0) & (name_[0] == 'l' ? 2 : 4))
-  if (scheduling_.waking == Waking::kInTurn) {
-    keep_apart();
-  }
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};

@@ -3,7 +3,6 @@
 #include "owner/core/read/fetch_times.h"
 #include "owner/core/read/holder_counts.h"
 #include "owner/core/read/urgency.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -241,7 +240,7 @@ bool Reads::is_shared(const Read& read, size_t index) const {
 bool Reads::is_worth_caching(Read& read, size_t index) const {
   return *read.request.direct != protocol::Direct::kAgain &&
          recent_.is_hot(read.request.keys[index], context_.now) &&
-         read.keys_to_cache++ < size_t(TRIAL(CACHE, 1));
+         read.keys_to_cache++ < kMostKeysToCache;
 }
 
 // A hint serves only the read that takes it, which began before the holder is asked.
