@@ -96,9 +96,9 @@ TEST_F(DirectReads, AreNotCutShortByTheBudgetForViews) {
 }
 
 TEST_F(DirectReads, AHotChainIsCachedBitByBitFromItsStart) {
-  std::vector<Digest> chain(12);
+  std::vector<Digest> chain(3);
   std::ranges::generate(chain, [&] { return remote_key(); });
-  for (const size_t cached : {0, 8, 12}) {
+  for (const size_t cached : {0, 1, 2, 3}) {
     status_of(request(chain));
     give_back(Outcome::kDrained);
     for (size_t index = 0; index < chain.size(); ++index) {

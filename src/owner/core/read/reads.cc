@@ -15,9 +15,9 @@ namespace {
 constexpr size_t kMostUnderWay = 16384;
 constexpr size_t kMostKeysBegunAtOnce = 4096;
 
-// A fetch to the pool may wait for evictions, so no read makes many by choice. A hot prefix is
+// A fetch to the pool may wait for evictions, so no read makes two by choice. A hot prefix is
 // cached bit by bit, from its start, which most reads share.
-constexpr size_t kMostKeysToCache = 8;
+constexpr size_t kMostKeysToCache = 1;
 
 // One loan spreads a read better than several, but a late shard must not hold up the other keys.
 constexpr Duration kLongestWaitToLend = 5ms;
