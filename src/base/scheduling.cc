@@ -1,10 +1,14 @@
 #include "base/scheduling.h"
 
 #include <linux/sched.h>
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdint>
+
+#include "base/scramble.h"
 
 namespace poolkv {
 namespace {
@@ -21,6 +25,13 @@ struct Attributes {
   uint64_t period;
 };
 
+// The first thread is asked, since this one has the cores of whichever started it.
+cpu_set_t cores_of_process() {
+  cpu_set_t cores{};
+  sched_getaffinity(getpid(), sizeof cores, &cores);
+  return cores;
+}
+
 }  // namespace
 
 void set_time_slice(Duration slice, Waking waking) {
@@ -32,6 +43,37 @@ void set_time_slice(Duration slice, Waking waking) {
     attributes.policy = waking == Waking::kInTurn ? SCHED_BATCH : SCHED_NORMAL;
     attributes.runtime = slice.count();
     syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
+void keep_apart() {
+  constexpr unsigned kCoresToChooseFrom = 4;
+  static std::atomic<unsigned> turns = 0;
+  cpu_set_t cores = cores_of_process();
+  const unsigned groups = CPU_COUNT(&cores) / kCoresToChooseFrom;
+  if (groups < 2) {
+    return;
+  }
+  const uint64_t group = (scramble(getpid()) + turns++) % groups;
+  for (unsigned core = 0, place = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && place++ % groups != group) {
+      CPU_CLR(core, &cores);
+    }
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+void use_all_cores() {
+  const cpu_set_t cores = cores_of_process();
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+void give_way() {
+  constexpr Duration kLeastWork = 50us;  // Small blocks share a system call.
+  thread_local Time next_time;
+  if (const Time before = Clock::now(); before >= next_time) {
+    std::this_thread::yield();
+    next_time = before + std::max<Duration>(5 * (Clock::now() - before), kLeastWork);
   }
 }
 

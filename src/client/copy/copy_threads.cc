@@ -149,6 +149,7 @@ void CopyThreads::dismiss(Job& job) {
 }
 
 void CopyThreads::serve() {
+  keep_apart();
   for (std::unique_lock lock(mutex_);; ++asleep_) {
     invited_.wait(lock, [this] { return closing_ || called_ > 0; });
     if (closing_) {

@@ -1,6 +1,7 @@
 #include "client/write/filling.h"
 
 #include "base/checksum.h"
+#include "base/scheduling.h"
 #include "client/copy/checked_copy.h"
 #include "client/errors.h"
 #include "client/write/writable_rooms.h"
@@ -21,6 +22,7 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
       return late_copy_error(ErrorCode::kRefused);
     }
     buffer = buffer.subspan(piece.size());
+    give_way();
   }
   return checksum;
 }

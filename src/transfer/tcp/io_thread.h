@@ -21,6 +21,7 @@ struct SchedulingOptions {
   Duration time_slice{};
   Waking waking{};
   Duration spin{};
+  bool keeps_apart = false;
 };
 
 class Task {

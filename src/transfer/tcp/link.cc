@@ -142,6 +142,12 @@ Link::Next Link::write_outbox(bool more_follows) {
   return Next::kAwaitInput;
 }
 
+void Link::give_way_to_reads() const {
+  if (lane_ > Urgency::kLargeRead) {
+    give_way();
+  }
+}
+
 void Link::end_run_of_events() {
   if (std::exchange(owes_lull_, false)) {
     context_.events.on_lull();

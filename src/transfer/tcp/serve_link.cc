@@ -216,6 +216,7 @@ Link::Next ServeLink::write_chunks() {
       moved += *written;
     }
     release_if_unwanted(std::exchange(chunk_ask_, {}));
+    give_way_to_reads();
   }
   return Next::kMoreToDo;
 }
