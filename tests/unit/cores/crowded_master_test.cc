@@ -57,5 +57,18 @@ TEST_F(CrowdedMaster, GetsAWriteThoughNoLookupComesAndAtOnceAfterTheCrowd) {
   EXPECT_EQ(call_frames(), before + 2);
 }
 
+// Or owners would hedge every lookup of an overload, and never gather their frames.
+TEST(CrowdedLeaders, AreNotJudgedByIdleMasters) {
+  owner::HedgePolicy policy;
+  const Time now{1s};
+  for (uint64_t link = 1; link <= 5; ++link) {
+    policy.on_answer(LinkId{link}, now - (link <= 2 ? 30ms : 1ms), now);
+  }
+  policy.set_leaders({LinkId{1}, LinkId{2}});
+  EXPECT_EQ(policy.usual_round_trip(), 30ms);
+  policy.set_leaders({LinkId{1}});
+  EXPECT_EQ(policy.usual_round_trip(), 1ms);
+}
+
 }  // namespace
 }  // namespace poolkv

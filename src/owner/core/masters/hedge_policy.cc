@@ -55,13 +55,18 @@ Duration HedgePolicy::usual_round_trip() {
   }
   absl::InlinedVector<Duration, 8> round_trips;
   for (const auto& [link, master] : masters_) {
-    if (master.round_trip != Duration{}) {
+    if (master.round_trip != Duration{} && (leaders_.size() < 2 || leaders_.contains(link))) {
       round_trips.push_back(master.round_trip);
     }
   }
   std::ranges::sort(round_trips);
   usual_round_trip_ = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
   return *usual_round_trip_;
+}
+
+void HedgePolicy::set_leaders(std::set<LinkId> leaders) {
+  leaders_ = std::move(leaders);
+  usual_round_trip_.reset();
 }
 
 void HedgePolicy::on_answer(LinkId master, Time asked, Time now) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -23,10 +24,12 @@ class HedgePolicy {
 
   // How long to wait for this master alone. Zero while it has a lookup overdue.
   Duration delay(LinkId master, Time now);
-  // The median master's, which no minority of slow ones can move. Zero until one has answered.
+  // The median leader's, which no minority of slow ones can move. Masters that lead nothing are
+  // quick in any overload, so they count only beside a lone leader. Zero until one has answered.
   Duration usual_round_trip();
   std::optional<Time> overdue_since(LinkId master) const;
 
+  void set_leaders(std::set<LinkId> leaders);
   void on_answer(LinkId master, Time asked, Time now);
   void on_overdue(LinkId master, Time now);
   void on_sign_of_life(LinkId master, Time now);
@@ -40,6 +43,7 @@ class HedgePolicy {
   };
 
   std::map<LinkId, Master> masters_;
+  std::set<LinkId> leaders_;
   Duration least_delay_ = kLeastDelay;
   std::optional<Duration> usual_round_trip_;  // Empty when it has to be worked out again.
 };

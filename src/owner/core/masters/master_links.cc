@@ -52,6 +52,16 @@ void MasterLinks::on_link_down(LinkId link) {
       hooks_.cut_off(static_cast<GroupId>(id));
     }
   }
+  note_leaders();
+}
+
+void MasterLinks::note_leaders() {
+  std::set<LinkId> leaders;
+  for (size_t id = 1; id < groups_.size(); ++id) {
+    leaders.insert(groups_[id].link);
+  }
+  leaders.erase(LinkId{});
+  hedge_policy_.set_leaders(std::move(leaders));
 }
 
 void MasterLinks::on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply) {
@@ -110,6 +120,7 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
   group.term = leading.term;
   witness(leading.group, leading.term);
   group.link = link;
+  note_leaders();
   if (leading.group != kRootGroup) {
     start_epoch(leading.group);
     renew_lease(leading.group);

@@ -129,6 +129,7 @@ class MasterLinks {
   void judge_disk(LinkId link, const protocol::CheckInReply& check_in_reply);
   void ask_who_leads();
   void check_in(LinkId link);
+  void note_leaders();
   Time next_frames();
   void start_epoch(GroupId shard);
   void renew_lease(GroupId shard);
