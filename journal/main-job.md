@@ -1,10 +1,43 @@
 # The main job, against its aims
 
+## Where it stands
+
+The figures are those of [the trials that fa5201e6 came from](waiting-for-cores.md), **one run each**, or are marked † and are [from 7286f35c](#at-7286f35c).
+Three in a row are for `chat`, `agents-fast` and `conversations-fast`.
+
+| Aim | Result | |
+|---|---|---|
+| A restore's p99 is at most 0.4 of the best peer's, or 0.5 on the conversations | 0.39, 0.44†, 0.74 of memcached's | at the line on `chat`; otherwise **missed** |
+| The same at 70% of the knee | [at debe0950](#its-aims) 0.45, 0.20, 0.42 | **missed** on `chat`, and not run since |
+| Hits are 0.97 of an ideal LRU's, and 1.15 on the conversations | 0.997, 1.006, 1.154; the last is 1.115 to 1.170 over all trials | met; at the line on the conversations |
+| 1.25 times memcached's bytes for a core-second, or 1.0 on the conversations | 0.80, 0.80†, 0.60 | **missed** |
+| A save takes half the baseline's time | p50 0.67, 0.61, 0.93†; p99 0.61, 0.58, 0.99† | **missed** |
+| A cold 256 KiB takes 3.5 times a bare copy | 3.96 | **missed** |
+| And 2.5 times after a `match` | 2.37 | met |
+| 32 MiB take 1.2 times | 1.36, or 1.03 after a `match` | **missed** without the `match` |
+| A p99 of 1 ms up to 1 MiB at a host's full rate, and all this from Python | 1.6 and 2.2 ms†; from Python 1.9 and 3.4† | **missed** |
+| A prefix of 9 GB, `fanout`, `local` and `under_faults.py` | [as before](#the-aims)† | met, and not run since |
+| `flood` is no worse | | not measured |
+
+| Miss | The bottleneck | Tried in vain |
+|---|---|---|
+| A restore's p99 | Each step waits for a core, though most are idle. On the conversations, the tail spends 2.8 ms before any byte moves, where the aim is 3.8 in all. | [Priorities, divided cores, more and fewer streams, more patience](waiting-for-cores.md); [one leader](one-leader.md) |
+| Bytes for a core | There is no peak. The conversations take 10 cores, and memcached 6.1: the second copies 3.4, of which 0.8 is copying and checking; the masters 2.0; the owners' main threads 1.5. The workers take as much as memcached's. | [jemalloc, huge pages, fewer threads, probes and wake-ups](waiting-for-cores.md#first-trials), each within the drift. One leader [gains up to a third](#with-one-leader), but is unsteady in floods. |
+| Saves | The masters' rounds, which are 8 ms apart when every shard has an entry. In a full pool a save may also wait for a round of evictions. | [Closer rounds](saves.md) take the p50 from 16 to 10 ms, for half as much again of the masters' time. |
+| Cold blocks | The lookup's wake-ups | [Polling](wake-ups.md#polling-only-while-an-answer-is-due) |
+
+On 32 cores the masters take 20 to 23% of all the time, not the 35% of a profile on four. Nearly idle they take 0.17 cores, on a busy machine. So it is entries that cost, and not heartbeats.
+
+**Why saves have become slower since 58c6b336.** A put now [holds its credit until it is decided](credit.md). With twice the credit, the conversations' saves had a p99 of 51 ms in one run, against 63 to 74 in the thirteen before it.
+That run also had its first log segment written ahead. The credit stays, since a larger one loses saved values in a burst. The 7 to 9% in the restores' p99 is within the drift of equal runs, 5.6 to 6.2 ms, and no cause was found.
+
+## At 7286f35c
+
 7286f35c with default settings took turns with memcached and with 58c6b336, which is from before the masters' new threads, [the credit for saves](credit.md) and the keepers.
 There were three rounds of `bench/main_job.py --stores poolkv-copies,memcached`, on a VM with 32 AMD EPYC cores and loopback.
 No run that ended had a wrong answer, and in the replays poolkv failed no request and refused no save.
 
-## The aims
+### The aims
 
 Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and `conversations-fast`. The baseline is 615c8e64, and its figures are [from another VM](#its-runs).
 
@@ -28,7 +61,7 @@ Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and 
 were last compared [at debe0950](#its-aims). memcached was [the best peer](honest-benchmarks.md#beside-all-three-peers) when all were tried, so the others did not run.
 [What stays missed, and why](long-restores.md#what-stays-missed-and-why) has the bottlenecks.
 
-## Every run
+### Every run
 
 | Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
 |---|---|---|---|---|---|---|---|

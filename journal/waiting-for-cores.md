@@ -3,7 +3,7 @@
 **The problem.** A restore's p99 was 0.52 of memcached's on `chat` and 0.80 on `conversations-fast`, on a machine that was 70% idle. We had put that down to the kernel's copy.
 
 All figures are from VMs with 32 AMD EPYC cores, with the cases of `bench/main_job.py`. The switches are those of two commits that were then reverted,
-"Try ways to shorten a restore's tail" and "Try threads that keep apart and give way". Their `bench/trial.sh` runs them.
+8f2de683 and e0d153de. Their `bench/trial.sh` runs them.
 
 ## What the slowest 1% do
 
@@ -69,6 +69,8 @@ All have the one hot block. Yields now take at most a fifth of a thread's time, 
 | As it was | 1,937 / 2,360, 2.23 | 4,022 / 6,898, 1.70 | 3,465 / 5,092, 1.39 |
 | **Helpers and senders keep apart** | 1,479 / 1,995, 1.85 | 3,252 / 4,309, 1.36 | 2,613 / 3,596, 1.03 |
 
-**Chosen.** Giving way takes a tenth off both tails, at no cost that shows. Keeping apart takes a fifth off a lone large restore, for about 3% of `chat`'s bytes for a core.
+`agents-fast` had one run with both, and none beside it: a restore's p99 was 13.7 ms and a save's 178, with 0.9 s stolen. Earlier VMs gave 13 to 15 and 132 to 152.
+
+**Chosen.** Giving way takes a tenth off both tails, at no cost that shows in them. Keeping apart takes a fifth off a lone large restore, for about 3% of `chat`'s bytes for a core.
 We expected it to cure the replays' tail too, and **it hardly does**. Probably a thread that may not join its waker meets another process's instead.
 Four cores leave a choice beside an engine's threads that spin, and a process with fewer than eight is not divided. The caller's own thread is not ours to confine.
