@@ -35,7 +35,6 @@ class BareTcp {
   Duration copy(uint64_t bytes, unsigned streams, Sending sending);
   Duration round_trip();
 
-
  private:
   struct Order {
     uint64_t offset = 0;
