@@ -55,10 +55,8 @@ void Repairs::poll() {
       start(order.repair, lane);
     }
   }
-  // Small values wait for the batch before them in any case, and so share their sends and wake-ups.
-  if (fetching_bytes_ > before && (is_paced || fetching_bytes_ < kBatchBytes)) {
+  if (is_paced && fetching_bytes_ > before) {
     batch_began_ = context_.now;
-    rest_per_work_ = is_paced ? kRestPerWork : 0;
     rest_until(context_.now + longest_turn(fetching_bytes_ - before));
   }
 }
@@ -85,7 +83,7 @@ bool Repairs::is_drain(const protocol::Repair& repair) const {
 void Repairs::on_fetched(uint64_t charge) {
   fetching_bytes_ -= charge;
   if (fetching_bytes_ == 0 && is_resting()) {
-    rest_until(std::min(rests_until_, context_.now + rest_per_work_ * (context_.now - batch_began_)));
+    rest_until(std::min(rests_until_, context_.now + kRestPerWork * (context_.now - batch_began_)));
   }
 }
 

@@ -62,7 +62,6 @@ class Repairs {
   uint64_t fetching_bytes_ = 0;
   Time last_traffic_;
   Time batch_began_;
-  int rest_per_work_ = 0;
   Time rests_until_;
   Alarms::Handle wake_up_;
   Time expects_missing_until_;
