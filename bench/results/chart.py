@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from html import escape
 from statistics import median
 
-from bench.results.figures import Worst, number
+from bench.results.figures import Worst, caveat, number
 from bench.results.record import POOLKV, STORES, Rounds
 
 # The title, its note, the record's field, and which run is the worst.
@@ -53,7 +53,7 @@ def left_of(column: int) -> int:
 
 def chart(rounds: Rounds) -> str:
     width = left_of(len(PANELS)) + MARGIN
-    height = HEAD_HEIGHT + GROUP_HEIGHT * len(rounds.workloads) + 24
+    height = HEAD_HEIGHT + GROUP_HEIGHT * len(rounds.workloads) + 40
     parts = [
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {width} {height}" width="{width}"'
         f' font-family="Helvetica, Arial, sans-serif" font-size="12" fill="{INK}">',
@@ -68,5 +68,6 @@ def chart(rounds: Rounds) -> str:
         f"At {rounds[0].commit}, on one machine. Bars are medians, and lines lead towards the"
         " worst run. poolkv and Mooncake keep two copies, the others one."
     )
-    parts.append(text(MARGIN, height - 12, caption, f'fill="{FAINT}"'))
+    parts.append(text(MARGIN, height - 28, caption, f'fill="{FAINT}"'))
+    parts.append(text(MARGIN, height - 12, caveat(rounds), 'font-weight="600"'))
     return "\n".join([*parts, "</svg>\n"])

@@ -3,6 +3,10 @@
 from collections.abc import Callable, Iterable
 from statistics import median
 
+from bench.results.record import Rounds
+
+MOST_STOLEN_CORES = 1
+
 Worst = Callable[[list[float]], float]
 
 
@@ -16,6 +20,16 @@ def spread(values: Iterable[float], worst: Worst = max) -> str:
     runs = list(values)
     usual, extreme = number(median(runs)), number(worst(runs))
     return usual if usual == extreme else f"{usual} ({extreme})"
+
+
+def caveat(rounds: Rounds) -> str:
+    """Empty if the machine had its cores."""
+    replays = rounds.all_runs()
+    disturbed = sum(run.stolen_cores > MOST_STOLEN_CORES for run in replays)
+    return bool(disturbed) * (
+        f"In {disturbed} of {len(replays)} runs the machine's host took more than a core away,"
+        " which slows some stores far more than others."
+    )
 
 
 def table(headings: Iterable[str], rows: Iterable[Iterable[str]]) -> str:

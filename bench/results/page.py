@@ -7,7 +7,7 @@ from statistics import median
 from string import Template
 
 from bench.results.aims import aims
-from bench.results.figures import Worst, number, spread, table
+from bench.results.figures import Worst, caveat, number, spread, table
 from bench.results.record import POOLKV, STORES, Limits, Rounds
 
 # By heading: the record's field, and which run is the worst.
@@ -92,7 +92,6 @@ def limit_rows(rounds: Rounds) -> Iterator[list[str]]:
 
 
 def page(rounds: Rounds) -> str:
-    replays = [run for each in rounds for runs in each.replays.values() for run in runs.values()]
     judged = aims(rounds)
     masters = cells([each.masters for each in rounds], MASTERS_COLUMNS)
     template = Template(Path(__file__).with_name("page.md.in").read_text(encoding="utf-8"))
@@ -100,6 +99,7 @@ def page(rounds: Rounds) -> str:
         rounds[0].machine._asdict(),
         commit=rounds[0].commit,
         rounds=len(rounds),
+        caveat=caveat(rounds) and f" **{caveat(rounds)}**",
         traces=" ".join(f"{name}.jsonl" for name in rounds.workloads[1:]),
         replays=table(["", *REPLAY_COLUMNS], replay_rows(rounds)),
         mishaps=mishaps(rounds),
@@ -109,6 +109,6 @@ def page(rounds: Rounds) -> str:
         aims=table(["", "Aim", "Measured", ""], (aim.cells() for aim in judged)),
         aims_met=sum(aim.is_met() for aim in judged),
         aim_count=len(judged),
-        stolen_in_replays=spread(run.stolen_cores for run in replays),
+        stolen_in_replays=spread(run.stolen_cores for run in rounds.all_runs()),
         stolen_from_masters=spread(each.masters.stolen_cores for each in rounds),
     )

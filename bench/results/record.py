@@ -109,3 +109,6 @@ class Rounds(list[Round]):
 
     def runs(self, workload: str, store: str) -> list[Replay]:
         return [each.replays[workload][store] for each in self if store in each.replays[workload]]
+
+    def all_runs(self) -> list[Replay]:
+        return [run for each in self for runs in each.replays.values() for run in runs.values()]

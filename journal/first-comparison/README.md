@@ -1,6 +1,6 @@
 # An older comparison
 
-[performance.md](../performance.md#the-main-job) has today's figures of the main job, with better set-ups for the peers.
+[The results](../../docs/results.md) have today's figures of the main job, with better set-ups for the peers.
 
 Both reports were made at 832a25f, each on a virtual machine with 32 AMD EPYC cores that ran nothing else, and each
 command was run once. That was before [the fixes that cost some speed](../cost-of-fixes.md). These commands made them:

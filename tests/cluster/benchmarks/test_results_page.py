@@ -11,9 +11,11 @@ import pytest
 
 from harness import ROOT
 
+WRITTEN = ("results.md", "images/results.svg", "results.jsonl")
 
-def replay(p99: float, hits: float = 1, wrong_answers: int = 0) -> list[float]:
-    return [1, p99, 3, 16.5, 5, 20, hits, 25, 0, 0.8, 0.1, 0, wrong_answers]
+
+def replay(p99: float, hits: float = 1, wrong_answers: int = 0, stolen: float = 0) -> list[float]:
+    return [1, p99, 3, 16.5, 5, 20, hits, 25, 0, 0.8, stolen, 0, wrong_answers]
 
 
 def record(workload: str = "chat", commit: str = "abc", **stores: list[float]) -> dict[str, Any]:
@@ -40,6 +42,15 @@ def page(docs: Path, *records: object) -> str:
     return (docs / "results.md").read_text(encoding="utf-8")
 
 
+def test_the_manual_has_just_what_its_records_give(tmp_path: Path) -> None:
+    lines = (ROOT / "docs/results.jsonl").read_text().splitlines()
+    assert len(page(tmp_path, *map(json.loads, lines)).split()) <= 1200
+    for name in WRITTEN:
+        assert (tmp_path / name).read_bytes() == (ROOT / "docs" / name).read_bytes(), (
+            "run `python3 -m bench.results render docs/results.jsonl`"
+        )
+
+
 def test_the_worst_run_is_shown_and_misses_an_aim_by_itself(tmp_path: Path) -> None:
     ours = [replay(3, hits=1), replay(5, hits=0.98), replay(2, hits=1.1)]
     peers = {"memcached": replay(20), "Valkey": replay(10), "Mooncake": replay(30)}
@@ -53,8 +64,9 @@ def test_the_worst_run_is_shown_and_misses_an_aim_by_itself(tmp_path: Path) -> N
     assert "No request failed or got a wrong answer." in text
 
 
-def test_wrong_answers_and_missing_peers_are_told(tmp_path: Path) -> None:
-    text = page(tmp_path, record(poolkv=replay(3, wrong_answers=2)))
+def test_wrong_answers_stolen_time_and_missing_peers_are_told(tmp_path: Path) -> None:
+    text = page(tmp_path, record(poolkv=replay(3, wrong_answers=2, stolen=3)))
+    assert "In 1 of 1 runs the machine's host took more than a core" in text
     assert "**Wrong answers** of poolkv: 2." in text
     assert "Broken runs of memcached: 1." in text
     assert "of the best peer's | ≤0.4 |  | not measured |" in text
