@@ -64,7 +64,20 @@ A 16th let saved values fall to 84.9% in a burst, so it is **a 24th**.
 
 Three runs each, with default settings. "After" begins three seconds after the burst.
 
-**With cores as the limit, the aims are missed on a separate VM.** It had 32 cores, and ran five such fleets at once, each on four. Its cores waited 148, 71 and 13 s for their host in the three rounds.
+**With cores as the limit, the aims are met** at 23a02b13, after [shedding was narrowed](bugs-261-263-saves-shed-without-need.md). One fleet at a time ran on four cores of a quiet VM, and "after" lasts 6 s.
+
+| | Measured | Calm (one run), or the knee's | Aim |
+|---|---|---|---|
+| Hits after | 77.0, 77.4, 77.1% | 77.0% | 95% of calm's |
+| p99 after, ms | 21, 19, 23 | 19 | 1.5 times |
+| Least saved | 86.0, 85.1, 85.9% | 92.3% | 85% |
+| Restored at 1.5 times the knee, MB/s | 2,825, 2,627, 2,679 | 2,897, 2,883, 2,878 | 90% |
+| Least saved there | 85.4, 85.4, 85.3% | 91.2, 89.4, 91.0% | 85% |
+| Blocks not saved there | 43, 49, 51% | none | |
+
+The saved values have almost no margin. Links, and 70% of the knee, were not run again.
+
+**Before that change they were missed on a VM that ran five such fleets at once**, each on four of its 32 cores. Its cores waited 148, 71 and 13 s for their host in the three rounds.
 
 | | Measured | Calm, or the knee's | Aim | |
 |---|---|---|---|---|

@@ -48,6 +48,11 @@ At 25a7c91, on 32 quiet cores, three runs. `bench/replay/rolling_restart.py --wo
 | The other hosts' p99 against calm's | 1.5 times at most | 0.99, 1.13, 1.08, of about 13 ms |
 | Requests that failed, on any host | | 1, 0, 3 |
 
+Two smaller runs on two busy cores had 18 such failures. Each was a save on the host that was just restarting, and ended with an unknown outcome, as a write in flight may.
+
+`bench/python/all_killed.py` kills three owners of 16 GiB at once, each 95% full with 250,000 copies. In one run on two busy cores the fleet was healthy after 10 s.
+All 37,376 pinned values and all 336,384 others were read, and every byte was right. That was before [the second design](#a-second-design-one-visit-to-each-copy).
+
 `poolkv-bench pool --pool 16GiB --block-size 64KiB --fill 0.954 --workers 48 --only-restarts` has 250,000 copies:
 
 | Seconds from the start | Until every worker is served | Until the fleet is healthy |
@@ -60,6 +65,18 @@ At 25a7c91, on 32 quiet cores, three runs. `bench/replay/rolling_restart.py --wo
 That profile is flat, so what is left to try is serving from the holes while the rebuilding goes on. On three busy cores the times were 0.56 and 1.9 s.
 
 Under `chat` on three busy cores, the table's functions had 0.1% of all samples, without their checksums.
+
+### A second design: one visit to each copy
+
+The profile was flat by function, but not by cause. Five passes visited the copies in the order of their places, with a miss in the cache for each, and each block split the allocator's hole again.
+
+| The heir's time before it can serve, in ms, on two busy cores, one run each | Announced | Killed |
+|---|---|---|
+| Before | 292 | 337 |
+| One pass, into buckets by range of keys, which replace the sorting and the index (494aba8b); adjoining blocks leave the holes together (c2278ad8) | 177 | 227 |
+
+Those two were not timed apart; by the profile the first gains about two thirds. Half of the rest was faults on fresh memory, so the copies are now rebuilt in huge pages (86e1a31e).
+**That step, and the whole on a quiet machine, have not been timed**, so the aim stands as missed.
 
 ## Wrong guesses
 

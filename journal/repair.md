@@ -24,6 +24,20 @@ The owners' profile is flat: 40% is system calls, and the largest parts are a `s
 On those three cores, four times the limits (64 values for an owner, 1,024 for a shard) was slower, 6.6 s against 3.2 for 100,000 copies, and ended in a wait for orders that had timed out.
 Giving orders only once half of a shard's are done gained too little to tell from the noise.
 
+### A second design: batches at the owner
+
+Each shard's orders come about eight at a time and name 17 sources, so nearly every copy has its own sends and wake-ups. In a trial an idle owner lets small orders gather until the batch before them has arrived.
+Owners with 50,000 to 58,000 copies were killed one after another in fleets of 20, with the rule switched on and off, on **two cores of a busy machine**:
+
+| | Thousands of copies a second | The owners' time for each, µs |
+|---|---|---|
+| As it is | 15.6, 11.4, 10.9, 14.2 | 90, 129, 139, 103 |
+| Orders gather | 22.3, 11.3, 19.7 | 60, 131, 70 |
+
+Two runs of three gained about half, which would make 4.5 times of the 3. It was taken out again, since it was never timed on a quiet machine, and it also paces drains.
+
+A trial that put tiny values into one `send` with their headers ended every owner, most likely because a link signs all of its outbox as frames. It has no figures. Sends are an eighth of the owners' time in that fleet, so it was not pursued.
+
 ## Real blocks
 
 The fleet of [zones.md](zones.md). The others' p99 while copies are made, as a multiple of calm's, in three runs:

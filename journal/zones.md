@@ -39,4 +39,15 @@ Twelve owners of 256 MiB in four zones, on four cores of a quiet VM, with `chat`
 | **Stopped, batches of 256 KiB** | 6.4, 6.2, 6.6 | 9.8, 9.9, 10.5 |
 
 No value was in one zone before any fault. What hurt was the repair, and not the loss. The first second after a stop has a p99 of 11 to 37 ms.
-`bench/replay/under_faults.py --only zone-killed zone-stopped` has the same cases for the main job, and has no figures from a quiet machine yet.
+
+`bench/replay/under_faults.py --only zone-killed zone-stopped` has the same cases for the main job: two owners of eight. Three runs of 23a02b13's daemons, on 32 quiet cores:
+
+| | Calm p99, ms | The next ten seconds (aim: 3 times) | In the repair (aim: 2 times) | Hits, of calm's |
+|---|---|---|---|---|
+| Killed | 17.5, 17.9, 17.8 | 0.77, 0.73, 0.72 | 0.66, 0.61, 0.63 | 89.9, 90.6, 90.1% |
+| Stopped | 16.5, 15.2, 16.4 | 0.83, 0.84, 0.72 | 0.73, 0.71, 0.62 | 90.0% in each |
+
+The others get faster, since a quarter of the load goes with the zone. So does a quarter of the memory. The script still prints MISSED, for it holds a zone to the 95% of hits that one machine's failure must leave.
+
+These cases had never ended in the time that they were given: a dead host's workers took 20 s more to time out. The owners now come back at the end.
+That showed [a bug in the benchmark](bug-295-a-dead-host-counted-as-another.md).
