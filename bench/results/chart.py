@@ -14,7 +14,7 @@ PANELS: list[tuple[str, str, str, Worst]] = [
     ("Saving the rest", "p50, ms; lower is better", "save_p50_ms", max),
     ("Bytes for CPU time", "GB per core-second; higher is better", "gb_per_core_second", min),
 ]
-MARGIN, LABEL_WIDTH, PANEL_WIDTH, BAR_WIDTH = 16, 76, 204, 140
+MARGIN, LABEL_WIDTH, PANEL_WIDTH, BAR_WIDTH = 16, 84, 216, 140
 HEAD_HEIGHT, ROW_HEIGHT, BAR_HEIGHT = 56, 20, 14
 GROUP_HEIGHT = ROW_HEIGHT * (len(STORES) + 1) + 10
 OURS, THEIRS, INK, FAINT = "#1f6feb", "#afb8c1", "#1f2328", "#59636e"
