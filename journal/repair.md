@@ -26,7 +26,7 @@ Giving orders only once half of a shard's are done gained too little to tell fro
 
 ### A second design: batches at the owner
 
-Each shard's orders come about eight at a time and name 17 sources, so nearly every copy has its own sends and wake-ups. In a trial an idle owner lets small orders gather until the batch before them has arrived.
+Each shard's orders come about eight at a time and name 17 sources, so nearly every copy has its own sends and wake-ups. In c38bdc8e an idle owner lets small orders gather until the batch before them has arrived.
 Owners with 50,000 to 58,000 copies were killed one after another in fleets of 20, with the rule switched on and off, on **two cores of a busy machine**:
 
 | | Thousands of copies a second | The owners' time for each, µs |
