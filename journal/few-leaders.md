@@ -35,6 +35,20 @@ A whole series before this one was void, since the VM's host took 5 to 12 of its
 **What it costs.** A save on a crowded master waits for two rides and a longer round, even where the master had time to spare. A leader's failure stops half of the shards and not a fifth.
 A fleet that grows past 200 owners moves three fifths of its shards once. For about a tenth of a second after a value has ended, a `match` counts its key as an unsettled stop and not as a miss.
 
+**Two later VMs did much worse.** With the final code and no stolen time, [3 to 30% of the saves were refused](full-rate.md#with-fewer-frames-and-leaders), at a p99 of 120 to 280 ms, and the masters took two more cores.
+We have not found whether that is the VM or a later change. Beyond what they can carry, two leaders also refuse lookups sooner than five did.
+
+## An overload that kept itself going
+
+An owner judged whether a master was late, and whether to gather frames, by the median master's round trip. With two leaders of five that is an idle master's. So once the leaders were behind, every chain was late,
+went to a quorum, and made them later. Now only leaders count. These are one run each, of 200 owners on 8 cores of a busy VM, at 0.6, 1.1 and 0.6 times their rate:
+
+| | Saves refused, thousands a second | A lookup's p99, ms |
+|---|---|---|
+| Five leaders | 0, 7, 0 | 84, 276, 59 |
+| Two, judged by all masters | 0, 20, 9 | 9, 202, 284 |
+| **Two, judged by each other** | 0, 0, 0 | 7, 109, 15 |
+
 ## On separate machines
 
 **The question.** One leader had looked well on one machine, and collapsed on separate ones. Now that writes ride with lookups, do two or three leaders of 8 cores carry 600 owners' full rate there

@@ -3,9 +3,32 @@
 What [lanes](lanes.md), [one message for a chain](chains.md), [cheap failovers](cheap-failovers.md) and [snapshots in place](snapshots-in-place.md) came to together.
 **Most aims are missed.** Unless a section says otherwise, five masters share 19 virtual cores of an EPYC, and 600 synthetic owners the other 13. No run had a wrong answer.
 
+## With fewer frames and leaders
+
+At 2546a966, after [those changes](few-leaders.md). The first four rows have 17 million keys, and the others 2 million. Each is one run unless it gives several, and waits are a lookup's p50 and p99, in ms.
+The owners' 13 cores were nearly full throughout, and in some runs the VM's host took cores too. The rows marked * are at a98c9fea, whose owners [hedged too much](few-leaders.md#an-overload-that-kept-itself-going).
+
+| Aim | Result | | Cores stolen |
+|---|---|---|---|
+| Five minutes: no lease lost, no leader changed | none | met | 0 |
+| Memory is flat | 10.3, 10.5 and 10.5 GB after 30, 150 and 300 s | met | 0 |
+| Nothing refused | 3% of the saves, and a lookup in 12,000. Two runs of 8 s refused 30% and 6% of the saves. | missed | 0 |
+| p99 twice the bare round trip's, on 10 cores | 11, 119: 42 times, on 16.9 cores. The short runs had 36, 278 and 11, 178. | missed | 0 |
+| 1, 1.5, 2 and 1 times the rate: no lease lost, no leader changed | none | met | 2 to 3 |
+| 90% of the peak there | 179, 120, 168 and 176 thousand puts. **4, 17, 21 and 2% of the lookups were refused**, where five leaders had refused none. | missed | 2 to 3 |
+| Threads stalled for up to 100 ms: no lease lost, no leader changed | none, but half of the saves were refused before, during and after | met in part | 4 to 6 |
+| The busiest master is killed: every placement decided | within 7.5 s, with 1.4 million undecided at once | met | 0 |
+| No lookup refused there, and a p99 of 100 ms | 30,000 keys refused; 23, 1,422 | missed | 0 |
+| Five cores in all: no lease lost, no leader changed * | none, but lookups crowd out the saves, as before | met in part | 0 |
+| With `--spin`, 0.6 ms * | 86, 479 | missed | 0.4 |
+| 2,000 owners lose no lease * | 150,000 lost, with no change of leader | missed | 2.6 |
+| 4 million lookups and a million puts * | One master: 2.1 million and 394,000 at 4, 51, with next to nothing refused; at most 4.1 million and 439,000. Its link threads and the owners are full. | missed | 0 to 3 |
+| Bug 43's test * | Six passes of six, on 8 cores of a busy VM. Nothing was changed for its sake, so its mark stays. | | |
+| The independent check's floods * | No leader changed in eight, but three cost every owner a lease | missed | |
+
 ## Each aim
 
-At 8c440969, with `bench/main_job.py`. **These are one run each**, where three were wanted. Only the first has 17 million keys, and the others 2 million. Waits are a lookup's p50 and p99, in ms.
+Before those changes, at 8c440969, with `bench/main_job.py`. **These are one run each**, where three were wanted. Only the first has 17 million keys, and the others 2 million. Waits are a lookup's p50 and p99, in ms.
 
 | Aim | Result | | What stops it |
 |---|---|---|---|
@@ -53,8 +76,12 @@ Ten cores in all cannot carry that. The next design to try is a tag in the key t
 
 ## Memory
 
-Before this work five minutes added 4%. Now they add 24%, and a master on its own machine went from 2.2 to 3.2 GB. We found that in the last runs, and have not traced it.
-One suspect is the allocator, since pages now [grow and shrink](snapshots-in-place.md) at sizes of their own, where each snapshot used to renew them all. Others are the queues that an overload fills, and the log that is kept for followers that lag.
+Before this work five minutes added 4%. Now they add 24%, and a master on its own machine went from 2.2 to 3.2 GB.
+
+**We suspected the allocator, wrongly.** With 8.5 million keys on a busy VM its free memory stayed at 60 MB for two minutes. A count by size showed pages that grew by 8%, since each might [keep 20 free slots](snapshots-in-place.md), and 40 MB that
+we took for the tables of grants. We put the rest down to the buffers of lanes and links, which stayed as large as any stall had made them, but did not trace that.
+
+Pages now keep 12 free slots, and buffers 32 KiB. Five minutes then add 2%, and nothing in their second half. Neither change was measured by itself, and that run was also less overloaded.
 
 ## What a follower costs
 
