@@ -36,7 +36,7 @@ _REST_SECONDS = 1.0
 _LINE_SHARE = 0.25
 _MAX_KEY_BYTES = 1024
 _PLAIN_NAMESPACE = re.compile("[ -~]{0,255}")
-# How often an engine that is not in its namespace yet sees whether the fleet's upgrade is finished.
+# How often a process that was denied its namespace asks again. Its server's others may be in it.
 _MOVE_EVERY_SECONDS = 5.0
 _LEAST_CLEAR_SECONDS = 10.0  # It may have to outwait a failover and a failed owner's lease.
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
@@ -262,8 +262,6 @@ class BlockCache:
                 _log.warning(
                     "poolkv keeps this engine's blocks in the default namespace: %s", error
                 )
-            if isinstance(error, poolkv.InvalidArgument):  # The fleet has all that it can have.
-                self._move_at = math.inf
         self._client = client
         return client
 

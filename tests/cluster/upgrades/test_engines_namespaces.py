@@ -1,6 +1,7 @@
 """An engine whose `namespace` the fleet cannot give it goes on as those of release 0.1 do."""
 
 from collections.abc import Callable
+from itertools import chain, repeat
 from unittest import mock
 
 import pytest
@@ -12,15 +13,19 @@ from poolkv.integrations._cache import BlockCache, Deadline
 from released import RELEASED_BIN, use_programs
 
 
+@pytest.fixture(autouse=True)
+def asking_at_each_call(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_cache, "_MOVE_EVERY_SECONDS", 0)
+
+
 def save(cache: BlockCache, name: str) -> None:
     block = [memoryview(b"block")]
     wait_until(lambda: all(cache.save([name], [block], Deadline(PATIENCE))), "it is saved")
 
 
 def test_it_moves_into_its_namespace_once_the_upgrade_is_finished(
-    start_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+    start_cluster: Callable[..., Cluster],
 ) -> None:
-    monkeypatch.setattr(_cache, "_MOVE_EVERY_SECONDS", 0)
     cluster = start_cluster(masters=1, owners=1, replicas=1, programs=RELEASED_BIN)
     for node in cluster.masters + cluster.owners:
         use_programs(node, BIN)
@@ -41,7 +46,16 @@ def test_it_moves_into_its_namespace_once_the_upgrade_is_finished(
     assert read(cluster.connect(0), "model\0early") == b"block"
 
 
-def test_it_starts_though_the_fleet_has_too_many_namespaces(store: poolkv.Client) -> None:
-    with mock.patch.object(poolkv, "connect", side_effect=[poolkv.InvalidArgument("full"), store]):
-        save(BlockCache(namespace="one too many"), "any")
-    assert read(store, "one too many\0any") == b"block"
+def test_it_starts_in_a_fleet_with_too_many_namespaces_and_joins_a_process_that_got_one(
+    cluster: Cluster, store: poolkv.Client
+) -> None:
+    socket, name = cluster.owners[0].socket, "one too many"
+    full = poolkv.InvalidArgument("full")
+    with mock.patch.object(poolkv, "connect", side_effect=chain([full, store], repeat(full))):
+        rank = BlockCache(socket, name)
+        save(rank, "early")
+    assert read(store, f"{name}\0early") == b"block"
+
+    scheduler = cluster.connect(0, name)
+    save(rank, "late")
+    assert read(scheduler, f"{name}\0late") == b"block"

@@ -86,6 +86,7 @@ def test_a_subscribers_picture_follows_saves_loads_and_evictions(host: Host) -> 
 
 
 def test_it_uses_no_old_block_after_a_clear_and_all_after_a_pause(host: Host) -> None:
+    host.store.clear(PATIENCE)  # In full pools, each of these blocks could evict another.
     server, tokens = host.server, prompt("damaged", 1100)
     keys = keys_of(server, tokens, NAMESPACE)
     reference = server.complete(tokens)
