@@ -166,6 +166,7 @@ def kept_storm(rig: Rig, seconds: float) -> None:
     faults += [process.fill_pools, process.terminate_owner, process.remove_living_owner]
     faults += [network.isolate_owner, network.split, disk.roll_back_disk, disk.cut_all_power]
     storm(rig, seconds, kept_pools.FAULTS * 2 + faults)
+    kept_pools.need_keepers(rig, rig.cluster.owners)
 
 
 def clears(rig: Rig, seconds: float) -> None:

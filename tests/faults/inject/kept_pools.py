@@ -7,18 +7,39 @@ from collections.abc import Iterator
 from faults.inject.cluster import Owner
 from faults.inject.process import with_flag
 from faults.inject.process_faults import dead, stop
-from faults.inject.rig import Rig
-from faults.record.tool import Stuck, wait_for
+from faults.inject.rig import Rig, Unsuitable
+from faults.record.tool import PATIENCE, Stuck, wait_for
 
 DROPPED = "dropping the kept pool"
 TAKEN_OVER = "took over the kept pool"
+# An owner calls its pool kept only once the root knows of it, which these may prevent.
+HIDING_THE_ROOT = {"kill_leader", "kill_majority", "cut_all_power", "roll_back_disk"}
+HIDING_THE_ROOT |= {"isolate_owner", "split"}
 
 
-def await_keeper(owner: Owner) -> None:
+def await_keeper(owner: Owner, seconds: float = PATIENCE) -> None:
     def complaint() -> str | None:
         return None if owner.metrics()["poolkv_owner_pool_kept"] else "it has none"
 
-    wait_for(f"the keeper of {owner.name}", complaint)
+    wait_for(f"the keeper of {owner.name}", complaint, seconds)
+
+
+def are_kept(rig: Rig, owners: list[Owner]) -> bool:
+    """False only under a fault that cannot heal while this waits."""
+    if HIDING_THE_ROOT.isdisjoint(rig.faults_in_force):
+        for owner in owners:
+            await_keeper(owner)
+        return True
+    with contextlib.suppress(Stuck):
+        for owner in owners:
+            await_keeper(owner, 5)
+        return True
+    return False
+
+
+def need_keepers(rig: Rig, owners: list[Owner]) -> None:
+    if not are_kept(rig, owners):
+        raise Unsuitable
 
 
 @contextlib.contextmanager
@@ -36,17 +57,15 @@ def saying(words: str, owners: list[Owner]) -> Iterator[None]:
 def crash(rig: Rig, owners: list[Owner]) -> Iterator[list[Owner]]:
     """They are killed again at any step of their starts, and of taking their copies back."""
     with rig.claim(owners):
-        for owner in owners:
-            await_keeper(owner)
+        need_keepers(rig, owners)
         drops = sum(owner.times_logged(DROPPED) for owner in owners)
-        with dead(owners):
+        with saying(TAKEN_OVER, owners), dead(owners):
             yield owners
         for _ in range(rig.random.randint(0, 3)):
             rig.pause(0, rig.random.choice([0.03, 0.1, 0.5]))
             with saying(TAKEN_OVER, owners), dead(owners):
                 pass
-        for owner in owners:
-            await_keeper(owner)
+        are_kept(rig, owners)
         if drops != sum(owner.times_logged(DROPPED) for owner in owners):
             raise Stuck("a good pool was dropped")
 
@@ -85,7 +104,7 @@ def restart_in_turn(rig: Rig) -> Iterator[list[Owner]]:
 def replace_keeper(rig: Rig) -> Iterator[list[Owner]]:
     owner = rig.any(rig.cluster.owners)
     with rig.claim([owner]):
-        await_keeper(owner)
+        need_keepers(rig, [owner])
         with saying("handed the pool", [owner]):
             with saying("the keeper has gone", [owner]):
                 owner.keeper.kill()
@@ -105,7 +124,7 @@ def reboot_machine(rig: Rig) -> Iterator[list[Owner]]:
 def damage_table(rig: Rig) -> Iterator[list[Owner]]:
     owner = rig.any(rig.cluster.owners)
     with rig.claim([owner]):
-        await_keeper(owner)
+        need_keepers(rig, [owner])
         rig.lose_pool(owner)
         path = next(owner.files_named("poolkv-table"))
         with path.open("r+b") as table, saying(DROPPED, [owner]), dead([owner]):

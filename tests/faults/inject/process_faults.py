@@ -54,9 +54,11 @@ def stop(rig: Rig, victims: list):
     with rig.claim(victims):
         for victim in victims:
             victim.signal(signal.SIGSTOP)
-        yield victims
-        for victim in victims:
-            victim.signal(signal.SIGCONT)
+        try:
+            yield victims
+        finally:  # A fault that was to follow may have been unsuitable.
+            for victim in victims:
+                victim.signal(signal.SIGCONT)
 
 
 def terminate(rig: Rig, victim):
