@@ -7,7 +7,18 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import poolkv
-from harness import KIB, MIB, PATIENCE, Cluster, complaint, metric, payload, read, wait_until
+from harness import (
+    KIB,
+    MIB,
+    PATIENCE,
+    Cluster,
+    complaint,
+    metric,
+    payload,
+    put_eventually,
+    read,
+    wait_until,
+)
 
 BLOCK = payload("block", 256 * KIB)
 NUMBERS = itertools.count()
@@ -94,8 +105,8 @@ def test_a_flood_evicts_only_itself_through_restarts(start_cluster):
 def test_the_tool_and_the_metrics_count_each_namespace(cluster):
     name = '<b a="\\n"> {}'
     with tenant(cluster, name) as store:
-        store.put("small", b"12345", pin=True, timeout=PATIENCE)
-        store.put("large", BLOCK, timeout=PATIENCE)
+        put_eventually(store, "small", b"12345", pin=True)
+        put_eventually(store, "large", BLOCK)
         assert [read(store, key) for key in ("small", "large", "none")] == [b"12345", BLOCK, None]
         cluster.tool("namespace", "set", name, "--pin-quota", "1MiB")
         assert "100KiB (over)" in cluster.tool("namespace", "set", name, "--quota", "100KiB")

@@ -36,11 +36,15 @@ class ClearsTest : public testing::Test {
     pass_until([&] { return rig_.reply().has_value(); });
     return std::get<protocol::NamespaceDone>(rig_.reply().value()).outcome;
   }
-  void remove(const std::string& name) {
+  protocol::WriteOutcome pin_if_absent(const Digest& key) {
+    protocol::Commit request = rig_.reserve(key).value();
+    request.pin = request.if_absent = true;
+    return std::get<protocol::WriteDone>(rig_.call(0, request).value()).outcomes.at(0);
+  }
+  void give(const protocol::Order& order) {
     const LinkId tool{100};
     rig_.frontend().on_link_up(tool, protocol::Party::kOperator, "operator", kNewestFormat);
-    const protocol::ToMaster order = protocol::Order{protocol::Action::kRemoveNamespace, name};
-    ASSERT_TRUE(rig_.frontend().on_batch(tool, encode(order), rig_.now()));
+    ASSERT_TRUE(rig_.frontend().on_batch(tool, encode(protocol::ToMaster(order)), rig_.now()));
   }
   template <class Condition>
   void pass_until(Condition condition) {
@@ -110,7 +114,7 @@ TEST_F(ClearsTest, WithoutASureRootItIsRefusedAndNeverHappens) {
 
 TEST_F(ClearsTest, AWorkerOfARemovedNamespaceGoesOnUnderAnotherId) {
   const NamespaceId told = open("tenant");
-  remove("tenant");
+  give({protocol::Action::kRemoveNamespace, "tenant"});
   rig_.owner(1).on_request(WorkerId{9}, protocol::OpenNamespace{{}, rig_.now() + 5s, "next"},
                            rig_.now());
   rig_.pass(1s);
@@ -119,6 +123,39 @@ TEST_F(ClearsTest, AWorkerOfARemovedNamespaceGoesOnUnderAnotherId) {
   ASSERT_NE(protocol::namespace_of(last.generation.value()), told);
   clear_until_the_owner_hears();
   EXPECT_TRUE(rig_.suspends_hits(0, told));
+}
+
+TEST_F(ClearsTest, AShardRefusesANamespacesPutsUntilItHasHeardOfTheUpgrade) {
+  const Digest key{1, 1};
+  open("tenant");
+  rig_.set_in_doubt(true);  // So no roster reaches the shard.
+  auto& shard = static_cast<master::Shard&>(rig_.machine(shard_of(key, 2)));
+  master::Roster roster = shard.state().roster();
+  roster.newest = successor(roster.newest);
+  roster.format = Format::k10;
+  shard.follow();
+  shard.apply(LogIndex{1000}, encode(master::ShardCommand(roster), Format::k10), rig_.now());
+  shard.lead(Term{3}, rig_.now());
+  rig_.pass(500ms);
+  const Time began = rig_.now();
+  EXPECT_EQ(pin_if_absent(key), protocol::WriteOutcome::kTimedOut);
+  EXPECT_LT(rig_.now() - began, 1s);
+
+  rig_.set_in_doubt(false);
+  open("next");
+  EXPECT_EQ(pin_if_absent(key), protocol::WriteOutcome::kApplied);
+}
+
+TEST_F(ClearsTest, AFullQuotaIsNotBlamedForAPinWhoseCopiesAreInDoubt) {
+  give({.action = protocol::Action::kSetQuotas,
+        .quota_change = protocol::QuotaChange{.sets_pin_quota = true, .pin_quota = 4 * kKiB}});
+  rig_.pass(1s);
+  EXPECT_EQ(pin_if_absent({1, 1}), protocol::WriteOutcome::kApplied);
+  EXPECT_EQ(pin_if_absent({2, 2}), protocol::WriteOutcome::kOverPinQuota);
+  EXPECT_EQ(pin_if_absent({1, 1}), protocol::WriteOutcome::kAlreadyThere);
+  rig_.pass(1min);
+  rig_.fail_checks(1, SIZE_MAX);
+  EXPECT_EQ(pin_if_absent({1, 1}), protocol::WriteOutcome::kUnverified);
 }
 
 }  // namespace

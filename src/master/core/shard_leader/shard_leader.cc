@@ -85,6 +85,7 @@ void ShardLeader::on_request(const Route& route, const ShardRequest& request,
       [&](const protocol::Lookup& lookup) {
         ask({.key = lookup.key, .asker = owner, .epoch = request.epoch, .about = lookup}, now);
       },
+      [&](const protocol::Put& body) { put(body); },
       [&](const protocol::Evict& body) { evict(owner, body, now); },
       [&](const protocol::Decline& decline) { repairer_.on_declined(decline.key, now); },
       [&](const protocol::Confirm& confirm) {
@@ -172,6 +173,16 @@ void ShardLeader::answer_postponed_renewals(Time now) {
     if (!leases_.is_open(owner, epoch) || answer_renewal(owner, answer, now)) {
       postponed_.erase(owner);
     }
+  }
+}
+
+// An owner may hear of namespaces before this shard has heard that the upgrade is finished.
+void ShardLeader::put(const protocol::Put& put) {
+  if (const Format format = proposals_.format();
+      format == kNewestFormat || codec::measure(put, format)) {
+    propose_now(put);
+  } else {
+    propose_now(protocol::Abort{put.value.id, put.value.key, put.value.id.writer});
   }
 }
 

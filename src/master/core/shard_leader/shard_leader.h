@@ -60,6 +60,7 @@ class ShardLeader {
              const protocol::Renew& renew, Percent admitted_saves, Time now);
   bool answer_renewal(Incarnation owner, const protocol::Renewed& answer, Time now);
   void answer_postponed_renewals(Time now);
+  void put(const protocol::Put& put);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
   void reclaim(Incarnation heir, const protocol::Reclaim& reclaim);
   void propose_now(const ShardCommand& command);

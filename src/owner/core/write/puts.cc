@@ -97,9 +97,12 @@ void Puts::refuse_pin(Put& put) {
     give_up(put, WriteOutcome::kOverPinQuota);
     return;
   }
-  const auto end = [this, &put](ExistingValues::Verdict verdict, const protocol::Record& record) {
-    const bool is_pinned = verdict == ExistingValues::Verdict::kVerified && record.pinned;
-    give_up(put, is_pinned ? WriteOutcome::kAlreadyThere : WriteOutcome::kOverPinQuota);
+  using Verdict = ExistingValues::Verdict;
+  const auto end = [this, &put](Verdict verdict, const protocol::Record& record) {
+    const bool is_pinned = verdict == Verdict::kVerified && record.pinned;
+    const WriteOutcome refusal =
+        verdict == Verdict::kInDoubt ? WriteOutcome::kUnverified : WriteOutcome::kOverPinQuota;
+    give_up(put, is_pinned ? WriteOutcome::kAlreadyThere : refusal);
   };
   put.search = existing_.search(put.commit.value.key, put.deadline.at, end);
 }
