@@ -35,3 +35,15 @@ The owner first reads the root's version, and then asks for a clear after that o
 - **Ids were to be given for good.** One namespace for each training step would have used them up, so `remove` frees one. A put therefore names how often its id was freed, and an owner also suspends the ids that its workers were once told.
 
 The simulator catches seven of the twelve sabotage switches within 20 seeds, and `abstain-in-clears` in 63. Its pools are swept in one step, so 500 seeds missed the two of the owner, and also `abstain-before-clears`. Those four, and the switch for removals, have unit tests.
+
+## Ten million values
+
+`bench/python/clear.py` on a VM with 32 EPYC cores, one run each. Its 90 owners and three masters share those cores. The clear itself took 0.34 to 0.36 s.
+The aim was a p99 of another namespace's lookups, from the client to a master and back, within 1.5 times calm's.
+
+| An owner ends | A shard sweeps, in a step | Readers | Calm p50 / p99, ms | In the first second | Until the records are swept |
+|---|---|---|---|---|---|
+| 32 copies each millisecond (4578d5ec) | 8 pages | 4 at 2,000/s | 0.34 / 0.86 | 112 / 278 | 1,269 / 2,800, for 14 s |
+| 8 each millisecond | 4 | the same | 0.35 / 1.05 | 0.50 / 7.1 | 0.51 / 19.6, for 23 s |
+
+Each reader makes one lookup at a time, so in the first row it fell behind once one took over 0.5 ms, and the seconds are its queue.

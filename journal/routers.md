@@ -34,25 +34,25 @@ calls, and 100 seeds passed in each of three modes: plain, with clears and with 
 
 ## Their times
 
-Medians in microseconds, with blocks of 4 KiB. The whole fleet ran on four cores of a busy machine, for C++ beside six
-engines' tests, so these only show that a `locate` costs what a `match` does. A long `prefetch` waits until the owner
+Medians in microseconds, with blocks of 4 KiB. The whole fleet ran on a quiet VM with 32 EPYC cores, once.
+A `locate` costs what a `match` does. A long `prefetch` waits until the owner
 has read its keys from the socket.
 
-    poolkv-bench remote --only routing --samples 10
+    poolkv-bench remote --only routing --samples 20
     PYTHONPATH=tests .venv/bin/python bench/python/routing.py
 
 | Keys | 1 | 32 | 1,000 | 16,000 |
 |---|---|---|---|---|
-| C++ `match` | 327 | 690 | 2,597 | 30,474 |
-| C++ `locate` | 195 | 621 | 2,613 | 27,984 |
-| C++ `prefetch` returns | 221 | 1,487 | 4,170 | 22,815 |
-| C++, all blocks are here | 1,143 | 2,974 | 29,950 | 351,273 |
-| Python `match` | 233 | 476 | 1,247 | 15,287 |
-| Python `locate` | 258 | 486 | 873 | 10,923 |
-| Python `prefetch` returns | 30 | 57 | 127 | 12,711 |
-| Python, all blocks are here | 2,602 | 1,358 | 13,579 | 225,601 |
+| C++ `match` | 184 | 302 | 1,225 | 9,208 |
+| C++ `locate` | 198 | 302 | 1,038 | 7,094 |
+| C++ `prefetch` returns | 75 | 149 | 604 | 1,699 |
+| C++, all blocks are here | 521 | 3,301 | 20,251 | 249,037 |
+| Python `match` | 214 | 382 | 1,551 | 12,321 |
+| Python `locate` | 248 | 420 | 1,236 | 9,476 |
+| Python `prefetch` returns | 95 | 275 | 804 | 2,986 |
+| Python, all blocks are here | 883 | 3,996 | 21,982 | 288,392 |
 
-There a restore of four blocks took 0.45 ms, and 0.64 beside that flood, with a p99 of 0.7 and 2.9 ms. The flood now held
+On four cores of a busy machine a restore of four blocks took 0.45 ms, and 0.64 beside that flood, with a p99 of 0.7 and 2.9 ms. The flood now held
 170 MiB, a third of the pool. Before those two rules, on a busier machine, the median beside it was 5.1 ms.
 
 ## An owner without saved copies
