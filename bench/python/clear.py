@@ -3,7 +3,7 @@
 PYTHONPATH=tests .venv/bin/python bench/python/clear.py
 
 Each lookup goes from a client through its owner to a master. A wait counts from when it was due.
-A value takes 4 KiB on each of two owners, so the default needs 90 GiB.
+A value takes 4 KiB on each of two owners, so the default needs 110 GiB.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from harness import PATIENCE, Cluster
 BATCH = 1000
 COPIES_PER_OWNER = 225_000
 BYSTANDERS = 20_000  # Values.
-LOOKUPS_PER_SECOND = 2000  # Of each reader.
+LOOKUPS_PER_SECOND = 500  # Of each reader, which makes one at a time and must not fall behind.
 CALM, AFTER = 8, 25  # Seconds.
 
 
@@ -68,7 +68,7 @@ def copies_in(fleet: Cluster) -> int:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--values", type=int, default=10_000_000)
-    parser.add_argument("--readers", type=int, default=4)
+    parser.add_argument("--readers", type=int, default=8)
     options = parser.parse_args()
     owners = max(4, -(-2 * (options.values + BYSTANDERS) // COPIES_PER_OWNER))
     shares = [range(index * BATCH, options.values, owners * BATCH) for index in range(owners)]

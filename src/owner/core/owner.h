@@ -134,7 +134,6 @@ class Owner {
                    lost_copy_reports_, scrubber_};
 
   Ticker periodic_tasks_{25ms};
-  Ticker clearing_{1ms};
   Ticker renewals_{protocol::kRenewalInterval};
 };
 

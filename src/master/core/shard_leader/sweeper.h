@@ -29,7 +29,7 @@ class Sweeper {
  private:
   // At most, in a step.
   static constexpr size_t kPagesRead = 32;
-  static constexpr size_t kPagesSwept = 8;
+  static constexpr size_t kPagesSwept = 4;
 
   uint32_t page_ = 0;
 };

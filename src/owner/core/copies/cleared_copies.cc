@@ -6,9 +6,9 @@ namespace poolkv::owner {
 
 namespace {
 
-// A step keeps the owner's other work waiting for some tens of microseconds.
-constexpr size_t kSlotsSearchedPerStep = 512;
-constexpr size_t kCopiesEndedPerStep = 32;
+// A step rides with the periodic tasks, and should delay under one read in a hundred.
+constexpr size_t kSlotsSearchedPerStep = 2048;
+constexpr size_t kCopiesEndedPerStep = 64;
 
 }  // namespace
 
