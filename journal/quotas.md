@@ -1,0 +1,30 @@
+# Quotas
+
+**The problem.** One tenant's flood evicted another's blocks, and its pins had 124 of the other's 128 saves refused.
+
+## What was built
+
+The options that lost were judged on paper, and not built.
+
+| Question | Choice | Instead of |
+|---|---|---|
+| Who counts | The root's leader sums its own replicas of the shards, every 20 ms while any quota is set. | Owners' reports, which are wrong while an owner is away or reclaims its pool. |
+| Pins | An owner claims room from that leader, and the grant counts until the shards' sum has the outcome. | A 48th of the quota for each shard refuses large values under a small quota. A check against the last sum lets each host take all that is left. |
+| Eviction | The namespace furthest over its quota, then those with none, then those within theirs. | Only "over goes first", which protects nobody from a flood that has no quota. |
+| The credit for saves | One for each namespace with a quota. | Turns within one line, which need new rules for shedding. |
+
+A leader that lacks some shards scales its sum up. In the simulator, with six pins on three shards, that let pins pass
+their quota, so it checks the bound only where each master has every shard.
+
+## Wrong guesses
+
+- Owners correct the sum by their own pool's changes, each copy standing for several elsewhere. We applied that to losses
+  too. A small pool that made room then took the flood to be within its quota, and evicted the calm tenant in 10 of 37
+  seeds. With only gains scaled, none of 100 failed.
+- We took a new leader's first sum to be good. On real processes, a restart of the master and an owner cost the calm
+  tenant blocks in 2 of 15 runs under load. By our reading, the sum was taken before the shards had applied their logs.
+
+## Figures
+
+`bench/python/tenants.py` has yet to be run to its end. Without quotas, its flood pinned 253 of the 256 MiB that the
+pools could hold, and left the calm tenant no value. The cost to the masters' rate was not measured.
