@@ -28,6 +28,8 @@ def converse(sockets: list[str], documents: int, seconds: int) -> Counter[str]:
     draw, counts = random.Random(1), Counter[str]()
     requests, began = seconds * REQUESTS_A_SECOND, time.monotonic()
     for request in range(requests):
+        if time.monotonic() > began + 2 * seconds:
+            break  # Its calls wait for room that never comes.
         time.sleep(max(0, began + request / REQUESTS_A_SECOND - time.monotonic()))
         known = documents * (1 + request / requests) / 2
         document, store = int(known * draw.random() ** 2), draw.choice(stores)
