@@ -202,8 +202,21 @@ void Space::review_busy(Queue queue, size_t count, Time now) {
 
 // ---- Eviction.
 
+// An owner that has had no plan yet would evict what the quotas protect.
+void Space::follow(const protocol::QuotaPlan& plan, size_t replicas, Time now) {
+  if (plan.is_known) {
+    policy_.quotas().follow(plan, pool_bytes(), replicas);
+    awaits_quotas_until_ = {};
+  } else if (!plan.uses.empty() && !policy_.quotas().has_quotas()) {
+    awaits_quotas_until_ = now + kVictimKeepsTurn;
+  }
+}
+
 std::optional<SlotId> Space::next_victim(Time now) {
   review(now);
+  if (now < awaits_quotas_until_) {
+    return std::nullopt;
+  }
   const uint64_t most_overdue = pool_bytes() / kMostEvictedAhead / 2 + demand_.first_size;
   if (blocks_.total(Queue::kOverdue).bytes > most_overdue ||
       blocks_.total(Queue::kAsked).count >= kMostBlocksPerCall || !is_short()) {

@@ -64,6 +64,7 @@ class Space {
   // How often a value's holders should hear that it is being read.
   Duration touch_interval() const;
 
+  void follow(const protocol::QuotaPlan& plan, size_t replicas, Time now);
   // The next value to evict, which becomes kLeaving. Empty while enough room is on its way.
   // Also finds out which leases have ended, so call it at every poll.
   std::optional<SlotId> next_victim(Time now);
@@ -119,6 +120,7 @@ class Space {
   Demand demand_;
   uint64_t slid_before_demand_ = 0;  // How far the slider had gone when the first waiter came.
   Time reviewed_at_;
+  Time awaits_quotas_until_;
   Time nothing_could_go_;  // When a victim was last wanted, and all were busy.
 
   Range window_;  // Being emptied, so that nothing is allocated in it.

@@ -1,6 +1,12 @@
 #include "master/core/quotas/quota_keeper.h"
 
 namespace poolkv::master {
+namespace {
+
+// After a restart the replicas count too little, until their shards have leaders.
+constexpr Duration kLongestWaitForShards = 5s;
+
+}  // namespace
 
 bool QuotaKeeper::wants_usage() const {
   return !has_usage_ || std::ranges::any_of(*fleet_.facts().namespaces, protocol::has_quota);
@@ -8,7 +14,7 @@ bool QuotaKeeper::wants_usage() const {
 
 void QuotaKeeper::take(FleetUsage usage, Time now) {
   usage_ = std::move(usage);
-  has_usage_ = true;
+  has_usage_ |= usage_.as_of >= began_ || now >= began_ + kLongestWaitForShards;
   pins_.settle(usage_, now);
 }
 

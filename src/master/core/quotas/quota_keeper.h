@@ -8,7 +8,7 @@ namespace poolkv::master {
 // What the root's leader does for quotas. Only the quotas themselves are replicated.
 class QuotaKeeper {
  public:
-  QuotaKeeper(const FleetState& fleet, Time now) : fleet_(fleet), pins_(now) {}
+  QuotaKeeper(const FleetState& fleet, Time now) : fleet_(fleet), began_(now), pins_(now) {}
 
   bool wants_usage() const;
   void take(FleetUsage usage, Time now);
@@ -20,6 +20,7 @@ class QuotaKeeper {
 
  private:
   const FleetState& fleet_;
+  Time began_;
   FleetUsage usage_;
   bool has_usage_ = false;
   PinLedger pins_;
