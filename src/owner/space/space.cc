@@ -14,6 +14,10 @@ bool can_be_victim(const Block& block) {
   return block.state == BlockState::kSaved && block.queue == Queue::kNone;
 }
 
+int64_t charge_of(const Block& block) {
+  return static_cast<int64_t>(protocol::quota_charge(block.size));
+}
+
 }  // namespace
 
 Space::Space(uint64_t pool_bytes, BlockUsage& usage)
@@ -118,7 +122,7 @@ void Space::save(SlotId slot, const Origin& origin, Time now, const Age& age) {
   }
   set_state(slot, origin.is_pinned ? BlockState::kPinned : BlockState::kSaved, Queue::kNone, now);
   if (!origin.is_new) {
-    count_for_quota(slot, -1);
+    policy_.quotas().discount_for_fleet(origin.space, charge_of(blocks_[slot]), origin.is_own);
   }
 }
 
@@ -165,8 +169,7 @@ void Space::set_state(SlotId slot, BlockState state, Queue queue, Time since) {
 void Space::count_for_quota(SlotId slot, int64_t sign) {
   const Block& block = blocks_[slot];
   if (block.state == BlockState::kSaved || block.state == BlockState::kPinned) {
-    const auto bytes = static_cast<int64_t>(protocol::quota_charge(block.size));
-    policy_.quotas().count(policy_.namespace_of(slot), sign * bytes, block.is_own);
+    policy_.quotas().count(policy_.namespace_of(slot), sign * charge_of(block), block.is_own);
   }
 }
 

@@ -62,6 +62,15 @@ TEST_F(Quotas, AFloodUsesSpareRoomAndEvictsOnlyItselfEvenBeforeTheNextPlan) {
   EXPECT_GT(held(kFlood).size(), 60);
 }
 
+TEST_F(Quotas, APlanFromBeforeAFloodDoesNotHideIt) {
+  save(kCalm, 30);
+  save(kFlood, 60);
+  pool.space().policy().quotas().follow({true, kBlocks * kMiB, {{kFlood, 10 * kMiB, 0}}},
+                                        kBlocks * kMiB, 1);
+  save(kFlood, 100);
+  EXPECT_EQ(held(kCalm).size(), 30);
+}
+
 TEST_F(Quotas, SpareRoomIsGivenBackDownToTheQuota) {
   plan({{kFlood, 10}});
   save(kFlood, 100);

@@ -25,10 +25,16 @@ void QuotaOrder::follow(const protocol::QuotaPlan& plan, uint64_t own_pool_bytes
 
 // A flood can fill small pools between two plans.
 void QuotaOrder::count(protocol::NamespaceId space, int64_t bytes, bool is_own) {
+  held_here_[space] += bytes;
   if (const auto account = accounts_.find(space); account != accounts_.end()) {
     account->second.bytes += static_cast<double>(bytes);
     account->second.gained_from_others += is_own ? 0 : static_cast<double>(bytes);
   }
+}
+
+void QuotaOrder::discount_for_fleet(protocol::NamespaceId space, int64_t bytes, bool is_own) {
+  count(space, -bytes, is_own);
+  held_here_[space] += bytes;
 }
 
 QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
@@ -38,7 +44,11 @@ QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
   }
   const auto [quota, known, gained] = account->second;
   // A loss stands for nothing elsewhere, since only this pool may have had to make room.
-  const double bytes = known + std::max(gained, 0.0) * (values_per_copy_ - 1);
+  double bytes = known + std::max(gained, 0.0) * (values_per_copy_ - 1);
+  // A plan lacks what was saved while it was on its way.
+  if (const auto held = held_here_.find(space); held != held_here_.end()) {
+    bytes = std::max(bytes, static_cast<double>(held->second));
+  }
   return bytes > quota ? Rank{Tier::kOverQuota, bytes / std::max(quota, 1.0)} : Rank{Tier::kLast};
 }
 

@@ -24,6 +24,8 @@ class QuotaOrder {
   void follow(const protocol::QuotaPlan& plan, uint64_t own_pool_bytes, size_t replicas);
   // This pool has gained or lost a value. `is_own` if that was put on this host.
   void count(protocol::NamespaceId space, int64_t bytes, bool is_own);
+  // A value that was just counted is new only to this pool.
+  void discount_for_fleet(protocol::NamespaceId space, int64_t bytes, bool is_own);
 
   bool has_quotas() const { return !accounts_.empty(); }
   Rank rank(protocol::NamespaceId space) const;
@@ -38,6 +40,7 @@ class QuotaOrder {
   };
 
   absl::flat_hash_map<protocol::NamespaceId, Account> accounts_;
+  absl::flat_hash_map<protocol::NamespaceId, int64_t> held_here_;
   Tier without_quota_ = Tier::kLast;
   Tier first_to_go_ = Tier::kLast;
   double values_per_copy_ = 1;  // How many of the other hosts' puts one copy here stands for.
