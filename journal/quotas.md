@@ -24,9 +24,7 @@ their quota, so it checks the bound only where each master has every shard.
 - We took a new leader's first sum to be good. On real processes, a restart of the master and an owner cost the calm
   tenant blocks in 2 of 15 runs under load. With the plans logged, a restarted master's first said that both tenants held
   nothing, and an owner at once evicted 19 calm values. The sum was taken before the shards had applied their logs.
-- Quotas that fit the pools protect all that is within them. Saves under way take room too. With pools of 32 MiB, quotas
-  of 20 MiB and five writers of 4 MiB each, the flood was evicted down to its quota, and the calm tenant lost 41 of 51
-  values. With pools of 256 MiB and quotas in proportion, it lost none.
+- Only saved values need an order. But [a flood can fill a pool with pending copies](bug-320-late-news-of-a-flood.md).
 
 ## Figures
 

@@ -217,6 +217,11 @@ void Space::follow(const protocol::QuotaPlan& plan, size_t replicas, Time now) {
 
 std::optional<SlotId> Space::next_victim(Time now) {
   review(now);
+  // A holder hears late that its copies are saved. They may be a flood's, which must go first.
+  if (blocks_.total(BlockState::kPending).bytes <= pool_bytes() / kMostEvictedAhead) {
+    few_were_pending_ = now;
+  }
+  const bool awaits_pending = now > few_were_pending_ && now < few_were_pending_ + kVictimKeepsTurn;
   if (now < awaits_quotas_until_) {
     return std::nullopt;
   }
@@ -227,7 +232,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
   }
   for (size_t tries = 0; tries < kMostTries; ++tries) {
     const std::optional<SlotId> slot = policy_.next_victim(now);
-    if (!slot) {
+    if (!slot || (awaits_pending && policy_.quotas().protects(policy_.namespace_of(*slot)))) {
       break;
     }
     if (!blocks_.is_busy(*slot)) {

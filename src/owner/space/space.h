@@ -121,6 +121,7 @@ class Space {
   uint64_t slid_before_demand_ = 0;  // How far the slider had gone when the first waiter came.
   Time reviewed_at_;
   Time awaits_quotas_until_;
+  Time few_were_pending_;
   Time nothing_could_go_;  // When a victim was last wanted, and all were busy.
 
   Range window_;  // Being emptied, so that nothing is allocated in it.

@@ -71,6 +71,20 @@ TEST_F(Quotas, APlanFromBeforeAFloodDoesNotHideIt) {
   EXPECT_EQ(held(kCalm).size(), 30);
 }
 
+TEST_F(Quotas, AProtectedValueDoesNotGoForCopiesThatAreNotKnownToBeSaved) {
+  plan({{kCalm, 40}, {kFlood, 10}});
+  save(kCalm, 30);
+  save(kFlood, 60, BlockState::kPending);
+  pool.space().set_demand({12 * kMiB, kMiB});
+  for (int polls = 0; polls < 1000; ++polls) {
+    pool.poll();
+  }
+  EXPECT_EQ(held(kCalm).size(), 30);
+
+  save(kFlood, 15, BlockState::kPending);
+  EXPECT_LT(held(kCalm).size(), 30) << "slots that nobody commits must not stop the host";
+}
+
 TEST_F(Quotas, SpareRoomIsGivenBackDownToTheQuota) {
   plan({{kFlood, 10}});
   save(kFlood, 100);

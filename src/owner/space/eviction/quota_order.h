@@ -29,6 +29,7 @@ class QuotaOrder {
 
   bool has_quotas() const { return !accounts_.empty(); }
   Rank rank(protocol::NamespaceId space) const;
+  bool protects(protocol::NamespaceId space) const { return rank(space).tier < without_quota_; }
   // In the whole fleet, by the latest plan.
   Tier first_to_go() const { return first_to_go_; }
 
