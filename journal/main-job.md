@@ -17,7 +17,16 @@ Three in a row are for `chat`, `agents-fast` and `conversations-fast`.
 | 32 MiB take 1.2 times | 1.36, or 1.03 after a `match` | **missed** without the `match` |
 | A p99 of 1 ms up to 1 MiB at a host's full rate, and all this from Python | 1.6 and 2.2 ms†; from Python 1.9 and 3.4† | **missed** |
 | A prefix of 9 GB, `fanout`, `local` and `under_faults.py` | [as before](#the-aims)† | met, and not run since |
-| `flood` is no worse | | not measured |
+| `flood` is no worse than at 4dea12d | p99 of a put 209 ms against 786, and of a restore 13.7 against 40.8; hits 0.973 of calm's against 0.972 | met |
+
+`flood` and these two cases had one run each at f0997831, on another VM. Their p99 is 0.48 and 0.44 of memcached's, so `agents` **misses**. So do the conversations' hits, and both cases' bytes for a core.
+
+| Case | Store | Restore p50 / p99, ms | Save p50 / p99, ms | Hits, of an ideal LRU's | GB a core-second |
+|---|---|---|---|---|---|
+| `agents` | poolkv | 3.5 / 10.1 | 10.6 / 100 | 1.020 | 0.391 |
+| | memcached | 4.3 / 21.0 | 2.6 / 31.8 | 0.916 | 0.707 |
+| `conversations` | poolkv | 1.3 / 10.8 | 19.5 / 95.2 | 1.056 | 0.139 |
+| | memcached | 2.1 / 24.8 | 8.6 / 74.7 | 0.979 | 0.205 |
 
 | Miss | The bottleneck | Tried in vain |
 |---|---|---|
