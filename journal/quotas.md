@@ -28,5 +28,12 @@ their quota, so it checks the bound only where each master has every shard.
 
 ## Figures
 
-`bench/python/tenants.py` has yet to be run to its end. Without quotas, its flood pinned 253 of the 256 MiB that the
-pools could hold, and left the calm tenant no value. The cost to the masters' rate was not measured.
+One run of `bench/python/tenants.py`, on 4 cores of a busy machine:
+
+| The calm tenant | Its hits | Its blocks refused | The flood's pins |
+|---|---|---|---|
+| Alone | 100% | 0 of 784 | |
+| Beside the flood, without quotas | 0.5% | 4,496 of 4,778 | 512 MiB |
+| With quotas | 100% | 0 of 784 | 64 MiB, which is their quota |
+
+The cost to the masters' rate was not measured.
