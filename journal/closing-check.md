@@ -8,3 +8,78 @@ One machine cannot answer that. Its processes share one clock, so a loan or a le
 neither queue nor take time. All earlier runs on separate machines are from before these features.
 
 Sixteen machines of two cores are the fewest that will do: five masters, so that two may fail; ten owners, so that most restores are remote and three zones have several each; and one that only watches.
+
+## The answer
+
+**They did, in two runs.** No answer was wrong, no value was lost, no event was left out, and every pool was empty at the end.
+
+The workers and the rules were those of [the second checker](independent-check.md), run by one who wrote none of the product. The fleet was founded by 4dea12d, with R = 2 and pools of 96 MiB, and three hosts kept that
+release's client throughout. Under load:
+
+1. Half of the daemons were upgraded. All masters lost power, the fleet was split, and an owner lost power.
+2. The rest were upgraded, the upgrade was finished, and all masters lost power again. Then workers began in named namespaces.
+3. Owners with keepers were killed or restarted: one, a zone's, and all, also while every master was without power. A keeper was replaced.
+4. A master and an owner each lost power in silence. Twice a zone of two masters and three owners did, and once those masters came back on empty disks.
+5. A zone was cut off, both ways and one way. So were owners from the masters, and from each other. Links lost, repeated and reordered packets.
+
+| | ba466957 | fa5201e6 |
+|---|---|---|
+| Reads and writes of keys | 4,388,329 | 2,937,764 |
+| Direct reads, at least; those by a hint | 38,853; 12,378 | 38,035; 13,069 |
+| Views held and compared again | 7,795 | 4,622 |
+| Clears; those acknowledged | 240; 156 | 369; 265 |
+| Kills and restarts of owners after the upgrade; pools dropped in them | 34; 0 | 34; 0 |
+| The most by which a call outlasted its timeout | 0.13 s | 0.11 s |
+| Core-hours | 9 | 7 |
+
+The second run also had quotas, `locate`, `prefetch`, 39 orders to remove a namespace, and a flood during a master's power loss.
+
+Each host kept putting and getting 150 keys, over nearly all shards. That took over 2.5 s only where the host was cut off from the masters or from half of the owners, or when all masters were down. With them down for 4 s
+and all owners killed, it took 7.8 s at most.
+
+**What it cannot show.** Each machine's clock was bounded against the watcher's by round trips, with 500 ppm allowed for drift, and each call was widened by those bounds. They were about 2 ms wide, so a read that is stale
+for less than that can hide. A machine's clock went on through its power loss. With ten owners and two cores, the masters never gather their leaders as a large fleet's do. And no link was cut during `upgrade finish`
+itself, which is where bug 311 lay.
+
+**The status can mislead for a second after a restart.** While one master of five restarted, it said that a roll call waited for every owner, and advised to start every master. While owners were upgraded, it once said
+that two others, both still of 4dea12d, could not exchange values. Neither was looked into.
+
+## Clears in the second checker
+
+It holds a clear, and an order to remove a namespace, as a delete of each key. Eleven made-up records show that it tells right from wrong there.
+
+A wrong guess: that random clears among random cuts would do. They caught none of three sabotaged builds, since a clear must begin within a lease of the cut. So a new scenario cuts an owner off, clears at once, and reads
+on every host. In 25 s it saw 300 stale reads without `await-clears`, and 498 without `await-every-shard`.
+
+Of quotas, it checks only that a refused pin never takes effect, and that no pin is evicted. It does not check their bounds, the order of eviction, or KV events.
+
+## On one machine
+
+RESULTS
+
+**Three storms first failed for want of cores.** `calls-storm`, `operator-storm` and `operator-storm-5` shared one scheduling group beside some 150 others on 16 full cores. Their masters logged stalls of 150 to 350 ms
+throughout, and the owners were not ready within a minute. That is taken for [bug 43](lanes.md#starved-masters). The same seeds passed with a group each. In `overload` and `overload-5`, the floods beside 32 busy loops
+still cost all owners their leases, and the four beside fewer cost none.
+
+**Two more failed by the harness's own bugs**, and passed on the same seeds once those were mended:
+
+| Storm | What happened | Now |
+|---|---|---|
+| `kept-storm` 103011 | Workers were paused for a crash that then proved unsuitable, and were never woken. | They are woken either way. |
+| `clear-storm` 103012 | A crash waited for `poolkv_owner_pool_kept`, which needs the root, while another fault kept most masters dead. | Under such a fault it waits 5 s, and goes on. Each heir must say that it took its pool over, and every pool must be kept at the storm's end. |
+
+## The list of promises
+
+It was read against the guarantees, the users' pages, the protocol and the main pages for operators. It lacked eleven promises, of kept pools, verified views, shed saves, quotas and the engines. It named three tests
+that do not exist, and called bug 27 open. V6 says that vLLM's scheduler never waits, but a lone request now blocks it for up to 10 ms, which the list now says.
+
+## The tests that changed since 9bc00030
+
+| Change | As strict? |
+|---|---|
+| `test_a_reset_in_the_callers_process_does_not_wait_for_the_store` let any wait with a timeout pass | **No.** It now allows 10 ms. |
+| `hogs_cores` on `test_a_rolling_restart_under_the_main_job` and `test_a_request_costs_what_a_real_owners_does` | Their loads, limits and assertions are the same, and both always run. They no longer meet other tests' load. |
+| Four sabotages of clears left the simulator | Unit tests must catch those. |
+| `AHotChainIsCachedBitByBitFromItsStart` expects one block a read, and not eight | Yes. It follows the design, and is as exact. |
+| The `calls` workloads also clear, locate and prefetch | Yes, though each older call gets a sixth fewer turns. |
+| The scenarios get a copy of the environment; moves and renames | Yes. No number or assertion changed. |
