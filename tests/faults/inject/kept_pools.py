@@ -59,7 +59,7 @@ def crash(rig: Rig, owners: list[Owner]) -> Iterator[list[Owner]]:
     with rig.claim(owners):
         need_keepers(rig, owners)
         drops = sum(owner.times_logged(DROPPED) for owner in owners)
-        with saying(TAKEN_OVER, owners), dead(owners):
+        with dead(owners):
             yield owners
         for _ in range(rig.random.randint(0, 3)):
             rig.pause(0, rig.random.choice([0.03, 0.1, 0.5]))
