@@ -55,7 +55,12 @@ Of quotas, it checks only that a refused pin never takes effect, and that no pin
 
 ## On one machine
 
-RESULTS
+| Code | What ran | Seeds | Runs that held | Operations | Faults |
+|---|---|---|---|---|---|
+| Before the fixes of bugs 310 to 320 | All 41 scenarios of the second checker; nine again with keepers and namespaces | 101000 to 102008 | 50 of 50 | 10,234,811 | 684 |
+| The same | The 15 storms of tests/faults, `kept-pools` and `clears` | 103000 to 103021 | 17, five at a second try | 2,464,167 | 290 |
+
+Each had about 45 s of faults.
 
 **Three storms first failed for want of cores.** `calls-storm`, `operator-storm` and `operator-storm-5` shared one scheduling group beside some 150 others on 16 full cores. Their masters logged stalls of 150 to 350 ms
 throughout, and the owners were not ready within a minute. That is taken for [bug 43](lanes.md#starved-masters). The same seeds passed with a group each. In `overload` and `overload-5`, the floods beside 32 busy loops
@@ -66,7 +71,7 @@ still cost all owners their leases, and the four beside fewer cost none.
 | Storm | What happened | Now |
 |---|---|---|
 | `kept-storm` 103011 | Workers were paused for a crash that then proved unsuitable, and were never woken. | They are woken either way. |
-| `clear-storm` 103012 | A crash waited for `poolkv_owner_pool_kept`, which needs the root, while another fault kept most masters dead. | Under such a fault it waits 5 s, and goes on. Each heir must say that it took its pool over, and every pool must be kept at the storm's end. |
+| `clear-storm` 103012 | A crash waited for `poolkv_owner_pool_kept`, which needs the root, while another fault kept most masters dead. | Under such a fault it waits 5 s, and goes on. Every pool must be kept at the storm's end. |
 
 ## The list of promises
 
