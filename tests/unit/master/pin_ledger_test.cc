@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "master/core/quotas/quota_keeper.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -86,6 +87,16 @@ TEST_F(PinLedgerTest, ADeadOwnersGrantsComeBack) {
   count(0, protocol::kPlacementLease);
   count(0);
   EXPECT_EQ(claim(2, {1, 2, 3}).granted.size(), 3);
+}
+
+TEST(QuotaKeeper, ANewLeaderPlansByNoCountFromBeforeItsTerm) {
+  const FleetState fleet;
+  const Time began{1h};
+  QuotaKeeper keeper(fleet, began);
+  keeper.take({.as_of = began - 1s}, began + 20ms);
+  EXPECT_FALSE(keeper.plan().is_known);
+  keeper.take({.as_of = began + 40ms}, began + 40ms);
+  EXPECT_TRUE(keeper.plan().is_known);
 }
 
 }  // namespace

@@ -130,6 +130,22 @@ TEST_F(Quotas, AProtectedValueDoesNotGoForOneWhoseShardFailsOver) {
   EXPECT_LT(held(kCalm).size(), 30) << "a shard that stays down must not stop the host";
 }
 
+TEST_F(Quotas, AnOwnerEvictsNothingWhileItsFirstPlanIsBeingCounted) {
+  save(kCalm, 30);
+  save(kFlood, 60);
+  protocol::QuotaPlan first{false, kBlocks * kMiB, {{kFlood, 10 * kMiB, 60 * kMiB}}};
+  pool.space().follow(first, 1, pool.now());
+  pool.space().set_demand({10 * kMiB, kMiB});
+  pool.poll();
+  pool.poll();
+  EXPECT_EQ(held(kCalm).size(), 30);
+
+  first.is_known = true;
+  pool.space().follow(first, 1, pool.now());
+  save(kFlood, 20);
+  EXPECT_EQ(held(kCalm).size(), 30);
+}
+
 TEST_F(Quotas, NobodyWaitsForValuesThatAreLeased) {
   plan({{kFlood, 10}});
   save(kCalm, 30);

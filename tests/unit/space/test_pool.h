@@ -115,6 +115,7 @@ class TestPool : public BlockUsage {
   bool has(SlotId slot) const { return entries_.contains(slot); }
   double share(BlockState state) const { return 1.0 * space_.bytes(state) / pool_bytes_; }
   Duration longest_wait() const { return longest_wait_; }
+  Time now() const { return now_; }
   const std::map<SlotId, Entry>& entries() const { return entries_; }
   uint32_t footprint(uint32_t size) const { return space_.footprint(size); }
   Space& space() { return space_; }
