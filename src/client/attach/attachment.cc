@@ -48,8 +48,11 @@ Result<> Attachment::open_namespace(const std::string& name, Deadline& deadline)
   if (channel_->format() < protocol::OpenNamespace::kSince) {
     return namespace_result(protocol::NamespaceOutcome::kNotUpgraded);
   }
-  const auto done =
-      channel_->ask<protocol::NamespaceDone>(protocol::OpenNamespace{.name = name}, deadline);
+  std::optional<protocol::NamespaceDone> done;
+  if (auto call = channel_->start(protocol::OpenNamespace{.name = name}, deadline)) {
+    call->watch_owner(deadline);
+    done = call->wait<protocol::NamespaceDone>(deadline);
+  }
   if (!done || raw(done->space) >= protocol::kMaxNamespaces) {
     return no_answer_error(ErrorCode::kRetry, channel_->is_closed());
   }

@@ -43,6 +43,16 @@ void Call::poll() {
   }
 }
 
+void Call::watch_owner(Deadline& deadline) {
+  static constexpr Duration kInterval = 50ms;
+  deadline.wait([&](Duration longest) {
+    if (pollfd owner{channel_->socket(), POLLRDHUP, 0}; await_ready({&owner, 1}, 0s)) {
+      channel_->close();
+    }
+    return channel_->mailboxes_.wait(mailbox_, std::min(longest, kInterval));
+  });
+}
+
 std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
   const pool::Mailboxes& mailboxes = channel_->mailboxes_;
   if (!deadline.wait([&](Duration longest) { return mailboxes.wait(mailbox_, longest); })) {

@@ -38,6 +38,8 @@ class Call {
 
   // Before `wait`, for a small request. It polls only if the last such request was answered soon.
   void poll();
+  // Before `wait`, while no other thread would close the channel if the owner died.
+  void watch_owner(Deadline& deadline);
 
   protocol::RequestId id() const { return id_; }
   bool is_answered() const;

@@ -80,6 +80,15 @@ TEST_F(Lifetime, CallsCarryOnWithTheNextOwner) {
   EXPECT_THAT(slot.commit(), FailsWith(kRefused, "reserve it again"));
 }
 
+TEST_F(Lifetime, AnOwnersDeathEndsTheWaitForANamespace) {
+  const size_t before = owner_->requests();
+  auto tenant = std::async(
+      [&] { return Client::connect(socket_, {.namespace_name = "unanswered"}, kPatience); });
+  ASSERT_TRUE(eventually([&] { return owner_->requests() > before; }));
+  owner_.reset();
+  EXPECT_THAT(tenant.get(), FailsWith(kRetry, "lost"));
+}
+
 TEST_F(Lifetime, OfADeadOwnersPoolOnlyLeasedSegmentsStayMapped) {
   owner_.emplace(socket_, LoneOwner::Options{.pool_bytes = pool::kSegmentBytes + 2 * kMiB});
   ASSERT_THAT(client_.put("key", value_, {}, kPatience), IsOk());
