@@ -22,7 +22,7 @@ constexpr uint64_t kChainsPerHost = 3;
 struct Shape {
   explicit Shape(Random& random)
       : sizes(static_cast<Sizes>(random.below(std::size(kSizesNames)))),
-        fixed_size(static_cast<uint32_t>(log_uniform(kSmallestBlock, kLargestBlock / 2, random))),
+        fixed_size(static_cast<uint32_t>(log_uniform(kSmallestBlock, kLargestBlock / 2.0, random))),
         prompts(static_cast<size_t>(log_uniform(1, 64, random))),
         prompt_blocks(log_uniform(0.5, 24, random)),
         opening_blocks(log_uniform(1, 150, random)),
@@ -175,7 +175,7 @@ class DrawnAuthor {
       case Sizes::kMixed:
         return draw_block_size(random_);
       case Sizes::kLarge:
-        return static_cast<uint32_t>(uniform(kLargestBlock / 2, kLargestBlock, random_));
+        return static_cast<uint32_t>(uniform(kLargestBlock / 2.0, kLargestBlock, random_));
       case Sizes::kByConversation:
         return conversation.block_size;
       default:
