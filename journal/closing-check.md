@@ -59,8 +59,12 @@ Of quotas, it checks only that a refused pin never takes effect, and that no pin
 |---|---|---|---|---|---|
 | Before the fixes of bugs 310 to 320 | All 41 scenarios of the second checker; nine again with keepers and namespaces | 101000 to 102008 | 50 of 50 | 10,234,811 | 684 |
 | The same | The 15 storms of tests/faults, `kept-pools` and `clears` | 103000 to 103021 | 17, five at a second try | 2,464,167 | 290 |
+| With the fixes of quotas and of bug 311 | Seven scenarios with keepers and namespaces; three storms, and `upgrade` | 104000 to 105003 | 10 of 11 | 2,102,015 | 171 |
+| With the fix of bug 300 | `all-owners` twice, `all-owners-r1`, `clears` and `storm`, with namespaces; `clear-storm` and `kept-storm` | 104004, and 106000 to 106005 | 6 of 7 | 1,257,772 | 96 |
 
-Each had about 45 s of faults.
+Each had about 45 s of faults. The counts are of the runs that held. The last `kept-storm` was stopped without a verdict, by a bug of the harness that is still open: `restart_in_turn` waits for health
+while the pins of `fill_pools` keep the pools full. **The failure in the third row was [bug 300](bug-300-a-tenant-never-reconnects.md).** A first try of those seven is void: the checker's director had been put at the simulator's low priority,
+and made seven calls in half a minute.
 
 **Three storms first failed for want of cores.** `calls-storm`, `operator-storm` and `operator-storm-5` shared one scheduling group beside some 150 others on 16 full cores. Their masters logged stalls of 150 to 350 ms
 throughout, and the owners were not ready within a minute. That is taken for [bug 43](lanes.md#starved-masters). The same seeds passed with a group each. In `overload` and `overload-5`, the floods beside 32 busy loops
@@ -72,6 +76,21 @@ still cost all owners their leases, and the four beside fewer cost none.
 |---|---|---|
 | `kept-storm` 103011 | Workers were paused for a crash that then proved unsuitable, and were never woken. | They are woken either way. |
 | `clear-storm` 103012 | A crash waited for `poolkv_owner_pool_kept`, which needs the root, while another fault kept most masters dead. | Under such a fault it waits 5 s, and goes on. Every pool must be kept at the storm's end. |
+
+## The simulator
+
+The same 50,100 fresh seeds, from 10000000, ran before the fixes of quotas and of bug 311, and again after them. Half were plain, and the rest had `--clears`, `--kept-pools`, `--upgrade`, `--backups`, `--quotas`,
+`--zones` or `--overload`. Aborts cut up to 1,000 from the first pass. The final code, whose sweeps are timed otherwise, passed 4,800 more with `--clears`, from 11000000.
+
+| With | What failed | Before | After |
+|---|---|---|---|
+| `--upgrade --clears --kept-pools` | A master aborted: bug 311 | 4 | 0 |
+| `--quotas --kept-pools` | A flood evicted a value within its quota | 8 of 1,500 | 4 |
+| `--zones` | The p99 of reads grew more than threefold, from 3 ms to as much as 27 | 14 of 1,500 | 14 |
+| `--backups` | A put was seen that the oracle had not seen committed | 1 | 0 |
+
+The last, seed 10044530, was not fixed: its timing changed. Two histories had met, and in one shard the false side's master went from its own entries to the true side's, and then led. The oracle ignores what that master
+applies, so the alarm was false, and the answer right. But R12 says that no replica gives up an applied entry. Both sides had used the same term, which may be why it could not tell.
 
 ## The list of promises
 
