@@ -76,7 +76,8 @@ The profile was flat by function, but not by cause. Five passes visited the copi
 | One pass, into buckets by range of keys, which replace the sorting and the index (494aba8b); adjoining blocks leave the holes together (c2278ad8) | 177 | 227 |
 
 Those two were not timed apart; by the profile the first gains about two thirds. Half of the rest was faults on fresh memory, so the copies are now rebuilt in huge pages (86e1a31e).
-**That step, and the whole on a quiet machine, have not been timed**, so the aim stands as missed.
+That step was not timed by itself. At cd62defb, in three runs on a VM with 32 cores, an heir served every worker after 0.26, 0.26 and 0.25 s, or after 0.32, 0.26 and 0.30 s if its predecessor was killed.
+A new pool took 0.76, 0.84 and 0.77 s. **That is about a third, so the aim of a quarter is missed.**
 
 ## Wrong guesses
 
