@@ -1,0 +1,116 @@
+// What the owner's core asks of its disk. The daemon gives it files, and the simulator its own.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "consensus/recovery/commit_history.h"
+#include "protocol/fleet.h"
+#include "protocol/value.h"
+
+namespace poolkv::owner {
+
+inline constexpr uint64_t kDiskPageBytes = 4 * kKiB;
+inline constexpr uint64_t kLargestDisk = kDiskPageBytes * UINT32_MAX;
+// A value need not be contiguous on disk, so nothing there ever has to move.
+inline constexpr size_t kMostRunsPerValue = 6;
+
+constexpr uint32_t disk_pages_for(uint32_t value_size) {
+  return static_cast<uint32_t>((value_size + kDiskPageBytes - 1) / kDiskPageBytes);
+}
+
+struct PageRun {
+  uint32_t first = 0;
+  uint32_t count = 0;
+
+  friend bool operator==(const PageRun&, const PageRun&) = default;
+};
+using PageRuns = absl::InlinedVector<PageRun, 2>;
+
+// Ties a row to its bytes, and is seeded with the value's id. A CRC cannot do that: all values that
+// end in their own CRC have the same one.
+struct DiskHash {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  friend bool operator==(const DiskHash&, const DiskHash&) = default;
+};
+
+// A place in the disk's index. Free ones are used first, and a disk has as many as it has pages.
+enum class DiskRowId : uint32_t {};
+
+struct DiskRow {
+  DiskRowId id{};
+  protocol::Value value;
+  protocol::NamespaceGeneration generation;
+  bool is_pinned = false;
+  PageRuns runs;  // They have just the pages that the value's size needs.
+  DiskHash hash;  // The drive takes it as it writes.
+};
+
+// What a disk says of itself. It is replaced as a whole, or not at all.
+struct DiskLabel {
+  // Random. Rows count only under the id that they were written with, so a new one empties the
+  // disk. Zero on a disk that is new, or that has been emptied.
+  uint64_t id = 0;
+  protocol::FleetId fleet{};
+  Incarnation writer{};
+  std::vector<ObservedCommit> observed_commits;  // By group.
+  bool is_closed_cleanly = false;
+};
+
+struct DiskContents {
+  // If the newest label is damaged this is the one before it, and never says `is_closed_cleanly`.
+  DiskLabel label;
+  // The most lately written first. Each is whole and lies within the disk, but is only a hint: it
+  // may be stale, share a value or pages with another, or name pages that were never written.
+  std::vector<DiskRow> rows;
+};
+
+enum class DiskOpId : uint64_t {};
+
+enum class DiskResult : uint8_t {
+  kDone,
+  kMismatch,  // A read's bytes did not match the row's hash, or a write's the value's checksum.
+  kFailed,    // The system gave an error, or the operation was abandoned.
+};
+
+struct DiskCompletion {
+  DiskOpId id{};
+  DiskResult result = DiskResult::kDone;
+  DiskHash hash;  // Of a write that is done. Reads of that row must bring it.
+};
+
+// No call waits for the disk or calls the core back. The core never has two operations under way on
+// one page or row, unless both are reads.
+class Drive {
+ public:
+  virtual ~Drive() = default;
+
+  virtual uint32_t pages() const = 0;
+
+  // Once, before the calls below. It changes neither label nor rows, so a disk that the core leaves
+  // alone, such as another fleet's, stays as it was. Unless the disk hangs, it ends in
+  // `Owner::on_disk_opened`, with the contents, or with nothing if the disk cannot be used.
+  virtual void open() = 0;
+
+  // Each of these three ends in exactly one `Owner::on_disk_done`, unless the disk hangs.
+  // Writes the value's bytes, and then its row. Not before the first sync is done.
+  virtual void write(DiskOpId id, const DiskRow& row, Extent from) = 0;
+  // Checks the value's bytes. Unless `into` is empty it also puts them there, right or wrong.
+  virtual void read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) = 0;
+  // Makes durable the writes that have ended and the clears that were asked for, and after them the
+  // label. A crash may undo any part of what no sync has covered. One at a time.
+  virtual void sync(DiskOpId id, const DiskLabel& label) = 0;
+
+  // Takes the row out of the index. Reads of it may be under way, but no write. It may be written
+  // again at once.
+  virtual void clear(DiskRowId row) = 0;
+  // From now on the operation does not touch the pool. It may still touch the disk until it ends.
+  virtual void abandon(DiskOpId id) = 0;
+};
+
+}  // namespace poolkv::owner
