@@ -1,3 +1,3 @@
 poolkv_bench_command(space
-  SOURCES model_fleet.cc model_owner.cc space_command.cc
+  SOURCES admission_command.cc model_fleet.cc model_owner.cc model_tiers.cc space_command.cc
   LIBRARIES poolkv_bench_workload poolkv_master_core poolkv_owner_space)

@@ -1,53 +1,9 @@
 #include "bench/workload/ideal_lru.h"
 
-#include <list>
+#include "bench/workload/lru.h"
 
 namespace poolkv::bench {
 namespace {
-
-class Lru {
- public:
-  Lru(uint32_t keys, uint64_t capacity) : entries_(keys), capacity_(capacity) {}
-
-  bool touch(KeyNumber key) {
-    const Entry& entry = entries_[key];
-    if (entry.list != nullptr) {
-      entry.list->splice(entry.list->end(), *entry.list, entry.place);
-    }
-    return entry.list != nullptr;
-  }
-
-  void put(Block block, bool pin) {
-    erase(block.key);
-    std::list<Block>& list = pin ? pinned_ : evictable_;
-    entries_[block.key] = {&list, list.insert(list.end(), block)};
-    used_ += block.size;
-    while (used_ > capacity_) {
-      erase(evictable_.empty() ? block.key : evictable_.front().key);
-    }
-  }
-
-  void erase(KeyNumber key) {
-    Entry& entry = entries_[key];
-    if (entry.list != nullptr) {
-      used_ -= entry.place->size;
-      entry.list->erase(entry.place);
-      entry = {};
-    }
-  }
-
- private:
-  struct Entry {
-    std::list<Block>* list = nullptr;
-    std::list<Block>::iterator place;
-  };
-
-  std::vector<Entry> entries_;
-  std::list<Block> evictable_;  // The least recently used comes first.
-  std::list<Block> pinned_;
-  uint64_t capacity_;
-  uint64_t used_ = 0;
-};
 
 // Returns the bytes that hit.
 uint64_t apply(const Request& request, Lru& lru) {
