@@ -163,6 +163,10 @@ class Node:
     def data_dir(self) -> Path:
         return Path(self.argv[self.argv.index("--data-dir") + 1])
 
+    @property
+    def disk(self) -> Path:
+        return Path(self.argv[self.argv.index("--disk") + 1])
+
     def log(self) -> str:
         """What it has written since a test first started it."""
         return self._log.read_text(errors="replace")

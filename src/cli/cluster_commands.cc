@@ -82,6 +82,7 @@ int up(Flags& flags, const Arguments& arguments) {
   flags.add("--owners", options.owners, "how many owners", 1, kMaxLocalNodes);
   flags.add("--zones", options.zones, "how many zones the nodes take in turn; 0 for none");
   flags.add("--pool", pools, "each owner's pool, or sizes to take in turn (256MiB)");
+  flags.add_size("--disk", options.disk_bytes, "each owner's disk, inside --dir; 0 for none");
   flags.add("--replicas", settings.replicas, "copies of each value", 1, protocol::kMaxReplicas);
   flags.add("--detach", detach, "return once puts succeed, and leave the cluster running");
   flags.add("--shards", settings.shards, "how many shards", 1);

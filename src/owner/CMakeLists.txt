@@ -1,4 +1,5 @@
 add_subdirectory(space)
 add_subdirectory(core)
+add_subdirectory(disk)
 add_subdirectory(ipc)
 add_subdirectory(daemon)

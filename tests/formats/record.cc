@@ -4,6 +4,7 @@
 #include "format_10.h"
 #include "master/core/shard_state/snapshot_pieces.h"
 #include "master/daemon/introduction.h"
+#include "owner/disk/index_format.h"
 
 namespace poolkv::formats {
 namespace {
@@ -41,6 +42,8 @@ void record(Format format) {
   if (format >= Format::k11) {
     recorder.record<FormatRange>("FormatRange");
     recorder.record<protocol::Lent>("protocol::Lent");
+    recorder.record<owner::IndexHeader>("owner::IndexHeader");
+    recorder.record<owner::StoredRow>("owner::StoredRow");
   }
 }
 

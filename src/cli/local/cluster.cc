@@ -15,9 +15,10 @@ Json describe(const std::vector<Node>& nodes) {
   for (const Node& node : nodes) {
     Json json = {{"name", node.name},       {"pid", node.pid},   {"argv", node.argv},
                  {"address", node.address}, {"http", node.http}, {"log", node.log}};
-    if (node.socket.empty()) {
+    if (!node.data_dir.empty()) {
       json["data_dir"] = node.data_dir;
-    } else {
+    }
+    if (!node.socket.empty()) {
       json["socket"] = node.socket;
     }
     list.push_back(json);

@@ -1,5 +1,5 @@
 // A cluster on this machine, with each owner standing for a machine of its own. Its folder holds
-// cluster.json, the logs, the masters' disks and the credentials.
+// cluster.json, the logs, the disks and the credentials.
 #pragma once
 
 #include <sys/types.h>
@@ -15,7 +15,7 @@ struct Node {
   std::string address;
   std::string http;
   std::string log;
-  std::string data_dir;  // A master's.
+  std::string data_dir;  // A master's, or an owner's disk.
   std::string socket;    // An owner's, or a keeper's.
 };
 

@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "base/private_path.h"
-#include "cli/local/process.h"
+#include "cli/local/plan.h"
 #include "keeper/messages.h"
 
 namespace poolkv::local {
@@ -47,6 +47,11 @@ Result<> clear_out(const Cluster& old) {
       fs::remove_all(disk, shows_in_the_next_step);
     }
   }
+  for (size_t number = 0; number < old.owners.size(); ++number) {
+    if (old.owners[number].data_dir == owners_disk(old.dir, number)) {
+      fs::remove_all(old.owners[number].data_dir, shows_in_the_next_step);
+    }
+  }
   return {};
 }
 
@@ -55,8 +60,10 @@ Result<> check_nothing_is_in_the_way(const Cluster& cluster) {
   if (!cluster.credentials.empty()) {
     wanted.push_back(credentials_in(cluster.dir));
   }
-  for (const Node& master : cluster.masters) {
-    wanted.emplace_back(master.data_dir);
+  for (const Node& node : cluster.nodes()) {
+    if (!node.data_dir.empty()) {
+      wanted.emplace_back(node.data_dir);
+    }
   }
   if (const auto taken = std::ranges::find_if(wanted, is_there); taken != wanted.end()) {
     return Error{ErrorCode::kInvalidArgument,

@@ -89,12 +89,21 @@ Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports) {
     owner.argv = common_argv(owner, i, net::Role::kOwner, cluster, options);
     append(owner.argv, {"--machine", owner.name, "--socket", owner.socket});
     append(owner.argv, {"--pool", std::to_string(options.pools[i % options.pools.size()])});
+    if (options.disk_bytes > 0) {
+      owner.data_dir = owners_disk(options.dir, i);
+      append(owner.argv, {"--disk", owner.data_dir});
+      append(owner.argv, {"--disk-size", std::to_string(options.disk_bytes)});
+    }
     append(owner.argv, options.owner_flags);
     if (options.keepers) {
       cluster.keepers.push_back(plan_keeper(i, owner, options));
     }
   }
   return cluster;
+}
+
+std::string owners_disk(const std::string& dir, size_t number) {
+  return fmt::format("{}/o{}.disk", dir, number);
 }
 
 Node plan_format(const Node& master, const protocol::Settings& settings) {

@@ -11,6 +11,7 @@ struct LaunchOptions {
   unsigned owners = 4;
   unsigned zones = 0;                          // Masters and owners take them in turn.
   std::vector<uint64_t> pools = {256 * kMiB};  // The owners take these sizes in turn.
+  uint64_t disk_bytes = 0;                     // Of each owner's disk. Zero for none.
   protocol::Settings settings;
   bool tls = true;
   bool keepers = true;
@@ -23,6 +24,9 @@ struct LaunchOptions {
 
 // Chooses every node's ports, paths and command line. `options.dir` must be absolute.
 Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports);
+
+// Where `plan_cluster` puts the disk of the owner with that number.
+std::string owners_disk(const std::string& dir, size_t number);
 
 // A master's command for formatting its disk. Its own `argv` never does that.
 Node plan_format(const Node& master, const protocol::Settings& settings);

@@ -11,6 +11,7 @@ namespace poolkv::owner {
 namespace {
 
 constexpr unsigned kMaxTransferThreads = 64;
+constexpr uint64_t kSmallestDisk = kMiB;
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -27,9 +28,13 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
   flags.add("--cache-only", options.cache_only,
             "hold no saved copies, as on a host that only routes");
+  flags.add("--disk", options.disk, "a folder on a local SSD, to keep saved copies in as well");
+  flags.add_size("--disk-size", options.disk_bytes, "how much room to take there");
+  flags.add_size("--disk-write-limit", options.disk_write_limit,
+                 "how much to write there each second, on average; 0 for no limit");
   flags.add("--keeper", options.keeper,
             "poolkv-keeper's socket, if not --socket with .keeper added");
-  flags.add("--fresh", options.fresh, "drop the pool that the keeper holds, with all its values");
+  flags.add("--fresh", options.fresh, "drop all values that the keeper and the disk hold");
   flags.add("--restart-at-sigterm", options.restart_at_sigterm,
             "take SIGTERM for SIGUSR2 if the keeper still runs this much later; 0 for never");
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
@@ -75,6 +80,27 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
                                  .pool_bytes = options.pool_bytes,
                                  .zone = options.daemon.zone,
                                  .is_cache_only = options.cache_only};
+}
+
+Result<std::optional<DriveOptions>> drive_options(const Options& options) {
+  const auto refusal = [](std::string text) {
+    return Error{ErrorCode::kInvalidArgument, std::move(text)};
+  };
+  if (options.disk.empty() && options.disk_bytes == 0) {
+    return std::optional<DriveOptions>();
+  }
+  if (options.disk.empty()) {
+    return refusal("--disk-size needs --disk, the folder");
+  }
+  if (options.disk_bytes < kSmallestDisk || options.disk_bytes > kLargestDisk) {
+    return refusal("--disk needs a --disk-size of at least " + service::format_size(kSmallestDisk) +
+                   ", and below " + service::format_size(kLargestDisk + kDiskPageBytes));
+  }
+  if (options.cache_only) {
+    return refusal("--cache-only holds no saved copies, so a --disk would stay empty");
+  }
+  return std::optional(
+      DriveOptions{options.disk, options.daemon.name, options.disk_bytes, options.fresh});
 }
 
 std::string keeper_socket(const Options& options) {

@@ -2,6 +2,7 @@
 
 #include "net/io/address.h"
 #include "owner/core/integrity/scrubber.h"
+#include "owner/disk/file_drive.h"
 #include "owner/ipc/gateway.h"
 #include "pool/edac.h"
 #include "service/daemon.h"
@@ -19,6 +20,13 @@ struct Options {
   // gain to measure. Off, since its pool then adds nothing to the fleet's room. Turn it on for a
   // host that only routes. See journal/routers.md.
   bool cache_only = false;
+  // Keeps blocks for an hour instead of a minute, which took the agents' hits from 58% to 95%. Off,
+  // since it wears out a drive, and leaves values on it. Turn it on where hosts have a local SSD.
+  // See journal/disk-tier.md.
+  std::string disk;
+  uint64_t disk_bytes = 0;
+  // What a drive of 7.68 TB endures, if it is rated for three writes a day.
+  uint64_t disk_write_limit = 256 * kMiB;
   std::string keeper;
   bool fresh = false;
   // Lets a pod be replaced without moving its pool, where SIGTERM is the only signal. Off, since a
@@ -46,6 +54,7 @@ void add_flags(service::Flags& flags, Options& options);
 
 // What follows from the options, or why they make no sense.
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening);
+Result<std::optional<DriveOptions>> drive_options(const Options& options);
 std::string keeper_socket(const Options& options);
 Result<GatewayOptions> gateway_options(const Options& options);
 

@@ -1,0 +1,173 @@
+#include "owner/disk/disk_index.h"
+
+namespace poolkv::owner {
+namespace {
+
+constexpr uint32_t kRowsInABuffer = kDiskBufferBytes / kRowBytes;
+constexpr FileRange kBothHeaders{0, offset_of(DiskRowId{0})};
+static_assert(kBothHeaders.size <= kDiskBufferBytes);
+
+Result<> write_rows(DiskChannel& disk, const std::map<DiskRowId, RowBytes>& rows) {
+  for (auto next = rows.begin(); next != rows.end();) {
+    std::vector<FileRange> ranges;
+    for (size_t count = 0; next != rows.end() && count < kRowsInABuffer; ++next, ++count) {
+      copy_bytes(next->second, &disk.buffer()[count * kRowBytes]);
+      const uint64_t offset = offset_of(next->first);
+      if (ranges.empty() || ranges.back().offset + ranges.back().size != offset) {
+        ranges.push_back({offset, 0});
+      }
+      ranges.back().size += kRowBytes;
+    }
+    if (Result<> written = disk.write(DiskFile::kIndex, std::move(ranges)); !written) {
+      return written;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<DiskContents> DiskIndex::load(DiskChannel& disk) {
+  const Result<> read = disk.read(DiskFile::kIndex, {kBothHeaders});
+  const Result<ChosenHeader> chosen = read ? choose_header(disk.buffer()) : read.error();
+  const Result<> is_own = chosen ? check_owner(chosen->header) : chosen.error();
+  auto rows = is_own ? read_rows(disk, chosen->header.label.id) : is_own.error();
+  if (!rows) {
+    return rows.error();
+  }
+  header_sequence_ = chosen->header.sequence;
+  newest_copy_ = chosen->copy;
+
+  std::ranges::sort(*rows, std::greater(), &IndexRow::sequence);
+  DiskContents contents{chosen->header.label};
+  contents.rows.reserve(rows->size());
+  for (IndexRow& indexed : *rows) {
+    contents.rows.push_back(std::move(indexed.row));
+  }
+  const std::lock_guard lock(mutex_);
+  label_id_ = contents.label.id;
+  row_sequence_ = rows->empty() ? 0 : rows->front().sequence;
+  return contents;
+}
+
+Result<> DiskIndex::erase(DiskChannel& disk) {
+  if (Result<> read = disk.read(DiskFile::kIndex, {kBothHeaders}); !read) {
+    return read;
+  }
+  const Result<ChosenHeader> chosen = choose_header(disk.buffer());
+  Result<> done = chosen ? check_owner(chosen->header) : Result<>();
+  done = done ? disk.resize(DiskFile::kIndex, 0) : done;
+  return done ? disk.sync(DiskFile::kIndex) : done;
+}
+
+Result<> DiskIndex::check_owner(const IndexHeader& header) const {
+  if (header.sequence == 0 || header.owner == owner_) {
+    return {};
+  }
+  return Error{ErrorCode::kInvalidArgument,
+               "it belongs to the owner '" + header.owner +
+                   "'; give this one a --disk of its own, or remove the files"};
+}
+
+// What is left out is also cleared. A later run might read it better, or have a larger disk, and
+// would find the row of a value that has ended meanwhile.
+Result<std::vector<IndexRow>> DiskIndex::read_rows(DiskChannel& disk, uint64_t label_id) {
+  const Result<uint64_t> file_bytes = disk.size(DiskFile::kIndex);
+  if (!file_bytes) {
+    return file_bytes.error();
+  }
+  const uint64_t end = std::min(*file_bytes, offset_of(DiskRowId{UINT32_MAX}));
+  std::vector<IndexRow> rows;
+  for (DiskRowId id{}; offset_of(id) < end; id = successor(id)) {
+    const size_t place = raw(id) % kRowsInABuffer;
+    if (place == 0) {
+      if (const auto read = disk.read(DiskFile::kIndex, {{offset_of(id), kDiskBufferBytes}});
+          !read) {
+        return read.error();
+      }
+    }
+    const ByteSpan bytes = disk.buffer().subspan(place * kRowBytes, kRowBytes);
+    if (auto row = decode_row(bytes, id, label_id, pages_); row && raw(id) < pages_) {
+      rows.push_back(*std::move(row));
+    } else if (!is_blank(bytes)) {
+      clear(id);
+    }
+  }
+  return rows;
+}
+
+void DiskIndex::set(const DiskRow& row) {
+  const std::lock_guard lock(mutex_);
+  unwritten_[row.id] = encode_row({++row_sequence_, row}, label_id_);
+}
+
+void DiskIndex::clear(DiskRowId row) {
+  const std::lock_guard lock(mutex_);
+  unwritten_[row] = {};
+}
+
+Result<> DiskIndex::write_changes(DiskChannel& disk) {
+  const std::lock_guard in_order(writing_);
+  std::unique_lock lock(mutex_);
+  Changes changes = std::exchange(unwritten_, {});
+  lock.unlock();
+  if (Result<> written = write_rows(disk, changes); !written) {
+    write_again(std::move(changes));
+    return written;
+  }
+  for (const auto& [row, bytes] : changes) {
+    unsynced_[row] = bytes;
+  }
+  return {};
+}
+
+// Unless a row has changed again. Those are few, so the core never waits long for the mutex.
+void DiskIndex::write_again(Changes changes) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [row, bytes] : std::exchange(unwritten_, std::move(changes))) {
+    unwritten_[row] = bytes;
+  }
+}
+
+Result<> DiskIndex::sync(DiskChannel& disk, const DiskLabel& label) {
+  const Result<> synced = sync_rows(disk);
+  return synced ? write_header(disk, label) : synced;
+}
+
+// Writes of values go on meanwhile.
+Result<> DiskIndex::sync_rows(DiskChannel& disk) {
+  if (Result<> written = write_changes(disk); !written) {
+    return written;
+  }
+  std::unique_lock in_order(writing_);
+  Changes covered = std::exchange(unsynced_, {});
+  in_order.unlock();
+  Result<> synced = disk.sync(DiskFile::kIndex);
+  if (!synced) {
+    in_order.lock();
+    unsynced_.merge(covered);
+    write_again(std::exchange(unsynced_, {}));
+  }
+  return synced;
+}
+
+// Both copies, so that damage to one loses nothing. The best one goes last, in case of a crash.
+Result<> DiskIndex::write_header(DiskChannel& disk, const DiskLabel& label) {
+  const Bytes bytes = encode_header({++header_sequence_, owner_, label});
+  for (size_t turn = 0; turn < kHeaderCopies; ++turn) {
+    const size_t copy = (newest_copy_ + 1) % kHeaderCopies;
+    copy_bytes(bytes, disk.buffer().data());
+    Result<> done =
+        disk.write(DiskFile::kIndex, {{copy * kHeaderBytes, static_cast<uint32_t>(bytes.size())}});
+    done = done ? sync_rows(disk) : done;  // Any sync may be the one that hears of a lost row.
+    if (!done) {
+      return done;
+    }
+    newest_copy_ = copy;
+  }
+  const std::lock_guard lock(mutex_);
+  label_id_ = label.id;
+  return {};
+}
+
+}  // namespace poolkv::owner

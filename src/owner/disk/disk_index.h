@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "owner/disk/disk_process.h"
+#include "owner/disk/index_format.h"
+
+namespace poolkv::owner {
+
+// Keeps the index file up to date. A change stays here until a sync has covered it, and is written
+// again after any failure. So a sync that succeeds has left no cleared row on the disk.
+class DiskIndex {
+ public:
+  DiskIndex(std::string owner, uint32_t pages) : owner_(std::move(owner)), pages_(pages) {}
+
+  // These three are for one thread. An error says why the owner must do without the disk.
+  Result<DiskContents> load(DiskChannel& disk);
+  // Takes away the headers and the rows in one step, unless they are known to be another owner's.
+  Result<> erase(DiskChannel& disk);
+  // Makes the changes so far durable, and then the label.
+  Result<> sync(DiskChannel& disk, const DiskLabel& label);
+
+  // The rest is for any thread. These two do not wait for the disk.
+  void set(const DiskRow& row);
+  void clear(DiskRowId row);
+  // Hands the changes so far to the kernel, where they outlast this process.
+  Result<> write_changes(DiskChannel& disk);
+
+ private:
+  using Changes = std::map<DiskRowId, RowBytes>;
+
+  Result<> check_owner(const IndexHeader& header) const;
+  Result<std::vector<IndexRow>> read_rows(DiskChannel& disk, uint64_t label_id);
+  Result<> sync_rows(DiskChannel& disk);
+  Result<> write_header(DiskChannel& disk, const DiskLabel& label);
+  void write_again(Changes changes);
+
+  const std::string owner_;
+  const uint32_t pages_;
+  uint64_t header_sequence_ = 0;
+  size_t newest_copy_ = 0;
+
+  std::mutex writing_;  // Keeps one row's changes in order, and so may be held for ever.
+  Changes unsynced_;
+
+  std::mutex mutex_;
+  Changes unwritten_;
+  uint64_t label_id_ = 0;
+  uint64_t row_sequence_ = 0;
+};
+
+}  // namespace poolkv::owner

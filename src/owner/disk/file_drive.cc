@@ -1,0 +1,268 @@
+#include "owner/disk/file_drive.h"
+
+#include <spdlog/spdlog.h>
+
+#include "service/units.h"
+
+namespace poolkv::owner {
+namespace {
+
+// Each has one call under way. A drive needs that many to reach its rate with small values.
+constexpr size_t kReaders = 16;
+// Few, since reads queue behind them inside the drive.
+constexpr size_t kWriters = 3;
+// The index is given room for a disk full of values of this size, and grows if they are smaller.
+constexpr uint64_t kSmallValueBytes = 64 * kKiB;
+
+// The values whose last piece was in the batch.
+std::vector<ValueIo*> end_pieces(const PieceBatch& batch, bool was_moved) {
+  std::vector<ValueIo*> ended;
+  for (const PieceBatch::Part& part : batch.parts) {
+    if (!was_moved) {
+      part.value->fail();
+    }
+    if (part.value->end_piece()) {
+      ended.push_back(part.value.get());
+    }
+  }
+  return ended;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileDrive>> FileDrive::create(DriveOptions options) {
+  auto process = DiskProcess::start(options.folder, 1 + kReaders + kWriters);
+  if (!process) {
+    return process.error();
+  }
+  return std::unique_ptr<FileDrive>(new FileDrive(std::move(options), *std::move(process)));
+}
+
+FileDrive::FileDrive(DriveOptions options, std::unique_ptr<DiskProcess> process)
+    : options_(std::move(options)), process_(std::move(process)), index_(options_.owner, pages()) {}
+
+void FileDrive::start(DriveHost& host) {
+  host_ = &host;
+  const auto start_threads = [&](size_t count, const char* name, auto work) {
+    for (DiskChannel& disk : process_->channels().subspan(threads_.size(), count)) {
+      threads_.emplace_back([this, name, work, &disk] {
+        pthread_setname_np(pthread_self(), name);
+        (this->*work)(disk);
+      });
+    }
+  };
+  start_threads(1, "disk-index", &FileDrive::keep_index);
+  start_threads(kReaders, "disk-reader", &FileDrive::read_values);
+  start_threads(kWriters, "disk-writer", &FileDrive::write_values);
+}
+
+void FileDrive::flush() {
+  reads_.wake();
+  writes_.wake();
+  if (has_index_news_ && has_index_news_.exchange(false)) {
+    has_index_work_.notify_one();
+  }
+}
+
+void FileDrive::stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_index_work_.notify_one();
+  reads_.close();
+  writes_.close();
+  process_->stop();
+  threads_.clear();
+}
+
+// What the core asks for, under its lock.
+
+void FileDrive::open() {
+  const std::lock_guard lock(mutex_);
+  index_work_.opens = true;
+  has_index_news_ = true;
+}
+
+void FileDrive::write(DiskOpId id, const DiskRow& row, Extent from) {
+  submit(writes_, id, row, host_->pool_bytes({from.offset, row.value.size}));
+}
+
+void FileDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) {
+  submit(reads_, id, row,
+         into ? host_->pool_bytes({into->offset, row.value.size}) : MutableByteSpan{});
+}
+
+void FileDrive::submit(PieceQueue& queue, DiskOpId id, const DiskRow& row,
+                       MutableByteSpan in_pool) {
+  const auto value = std::make_shared<ValueIo>(id, row, in_pool);
+  const std::lock_guard lock(mutex_);
+  under_way_[id] = value;
+  queue.add(value);
+}
+
+void FileDrive::sync(DiskOpId id, const DiskLabel& label) {
+  const std::lock_guard lock(mutex_);
+  POOLKV_CHECK(!index_work_.sync);
+  index_work_.sync = {id, label};
+  has_index_news_ = true;
+}
+
+void FileDrive::clear(DiskRowId row) {
+  index_.clear(row);
+  const std::lock_guard lock(mutex_);
+  index_work_.writes_clears = true;
+  has_index_news_ = true;
+}
+
+void FileDrive::abandon(DiskOpId id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = under_way_.find(id); found != under_way_.end()) {
+    found->second->abandon();
+  }
+}
+
+// The index's thread.
+
+void FileDrive::keep_index(DiskChannel& disk) {
+  while (const std::optional<IndexWork> work = next_index_work()) {
+    if (work->opens) {
+      announce(open_files(disk));
+    }
+    if (work->writes_clears) {
+      succeeded(index_.write_changes(disk));
+    }
+    if (work->sync) {
+      const auto& [id, label] = *work->sync;
+      const bool is_done = succeeded(sync_files(disk, label));
+      complete({{id, is_done ? DiskResult::kDone : DiskResult::kFailed}});
+    }
+  }
+}
+
+std::optional<FileDrive::IndexWork> FileDrive::next_index_work() {
+  std::unique_lock lock(mutex_);
+  has_index_work_.wait(lock, [&] { return is_stopping_ || index_work_.is_due(); });
+  return is_stopping_ ? std::nullopt : std::optional(std::exchange(index_work_, {}));
+}
+
+void FileDrive::announce(Result<DiskContents> contents) {
+  if (is_stopping_) {
+    return;
+  }
+  if (!contents) {
+    spdlog::error("running without the disk at {}: {}", options_.folder.string(),
+                  contents.error().message);
+    process_->stop();  // Its rightful owner may want the lock.
+    host_->on_disk_opened(std::nullopt);
+    return;
+  }
+  spdlog::info("opened a disk of {} at {}, whose index names {} copies",
+               service::format_size(options_.bytes), options_.folder.string(),
+               contents->rows.size());
+  host_->on_disk_opened(*std::move(contents));
+}
+
+Result<DiskContents> FileDrive::open_files(DiskChannel& disk) {
+  Result<> done = disk.open();
+  if (options_.is_fresh) {
+    done = done ? index_.erase(disk) : done;
+    done = done ? disk.resize(DiskFile::kValues, 0) : done;
+  }
+  Result<DiskContents> contents = done ? index_.load(disk) : done.error();
+  const auto expected_rows = static_cast<DiskRowId>(options_.bytes / kSmallValueBytes);
+  done = contents ? disk.reserve(DiskFile::kValues, pages() * kDiskPageBytes) : contents.error();
+  done = done ? disk.reserve(DiskFile::kIndex, offset_of(expected_rows)) : done;
+  if (!done) {
+    return done.error();
+  }
+  if (const Result<> direct = disk.bypass_page_cache(DiskFile::kValues); !direct) {
+    spdlog::warn("values will take up the page cache: {}", direct.error().message);
+  }
+  return contents;
+}
+
+// The first sync says that the core takes the disk for its own, so only that may cut it short.
+Result<> FileDrive::sync_files(DiskChannel& disk, const DiskLabel& label) {
+  Result<> done =
+      has_sized_values_ ? Result<>() : disk.resize(DiskFile::kValues, pages() * kDiskPageBytes);
+  has_sized_values_ = static_cast<bool>(done);
+  done = done ? disk.sync(DiskFile::kValues) : done;
+  return done ? index_.sync(disk, label) : done;
+}
+
+// The readers and the writers.
+
+void FileDrive::read_values(DiskChannel& disk) {
+  while (const std::optional<PieceBatch> batch = reads_.take(disk.buffer())) {
+    const bool was_read = succeeded(disk.read(DiskFile::kValues, {batch->range}));
+    if (was_read) {
+      for (const auto& [value, piece, pages] : batch->parts) {
+        value->copy_to_pool(piece, pages);
+      }
+    }
+    std::vector<DiskCompletion> completions;
+    for (const ValueIo* value : end_pieces(*batch, was_read)) {
+      completions.push_back(value->result_of_read());
+    }
+    complete(completions);
+  }
+}
+
+void FileDrive::write_values(DiskChannel& disk) {
+  while (const std::optional<PieceBatch> batch = writes_.take(disk.buffer())) {
+    for (const auto& [value, piece, pages] : batch->parts) {
+      value->copy_from_pool(piece, pages);
+    }
+    const bool was_written = succeeded(disk.write(DiskFile::kValues, {batch->range}));
+    complete(enter_rows(disk, end_pieces(*batch, was_written)));
+  }
+}
+
+std::vector<DiskCompletion> FileDrive::enter_rows(DiskChannel& disk,
+                                                  const std::vector<ValueIo*>& written) {
+  std::vector<DiskCompletion> completions;
+  for (const ValueIo* value : written) {
+    const DiskCompletion& completion = completions.emplace_back(value->result_of_write());
+    if (completion.result == DiskResult::kDone) {
+      DiskRow row = value->row();
+      row.hash = completion.hash;
+      index_.set(row);
+    }
+  }
+  if (!written.empty() && !succeeded(index_.write_changes(disk))) {
+    // The core takes these rows for free, and would not clear them when their values end.
+    for (size_t i = 0; i < written.size(); ++i) {
+      index_.clear(written[i]->row().id);
+      completions[i].result = DiskResult::kFailed;
+    }
+  }
+  return completions;
+}
+
+void FileDrive::complete(const std::vector<DiskCompletion>& completions) {
+  if (completions.empty() || is_stopping_) {
+    return;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    for (const DiskCompletion& completion : completions) {
+      under_way_.erase(completion.id);
+    }
+  }
+  host_->on_disk_done(completions);
+}
+
+bool FileDrive::succeeded(const Result<>& result) {
+  if (result) {
+    return true;
+  }
+  std::unique_lock lock(mutex_);
+  if (!is_stopping_ && complaints_.due(Clock::now())) {
+    lock.unlock();
+    spdlog::error("the disk at {}: {}", options_.folder.string(), result.error().message);
+  }
+  return false;
+}
+
+}  // namespace poolkv::owner

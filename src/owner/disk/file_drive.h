@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <thread>
+
+#include "base/ticker.h"
+#include "owner/disk/disk_index.h"
+#include "owner/disk/piece_queue.h"
+
+namespace poolkv::owner {
+
+struct DriveOptions {
+  std::filesystem::path folder;
+  std::string owner;
+  uint64_t bytes = 0;
+  bool is_fresh = false;  // Whatever this owner has left there is to be erased.
+};
+
+// What a drive needs of its owner. The events come on the drive's threads, and may call it.
+class DriveHost {
+ public:
+  virtual ~DriveHost() = default;
+
+  virtual MutableByteSpan pool_bytes(Extent extent) = 0;
+  virtual void on_disk_opened(std::optional<DiskContents> contents) = 0;
+  virtual void on_disk_done(std::span<const DiskCompletion> completions) = 0;
+};
+
+// A drive in a folder. Its threads hash and copy, and wait for the disk's process. That is never
+// given the pool's memory, so a call that hangs holds up nothing but its own thread.
+class FileDrive final : public Drive {
+ public:
+  // Starts the disk's process, and does not touch the disk.
+  static Result<std::unique_ptr<FileDrive>> create(DriveOptions options);
+  ~FileDrive() override { stop(); }
+
+  // No event comes before this, though `open` may have been called.
+  void start(DriveHost& host);
+  // Begins what has been asked for. Call it after each turn of the core, outside its lock.
+  void flush();
+  // As a crash would, and without waiting for the disk. Afterwards no event comes, and the pool is
+  // not touched. Not for a thread that an event would wait for.
+  void stop();
+
+  uint32_t pages() const override { return options_.bytes / kDiskPageBytes; }
+  void open() override;
+  void write(DiskOpId id, const DiskRow& row, Extent from) override;
+  void read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) override;
+  void sync(DiskOpId id, const DiskLabel& label) override;
+  void clear(DiskRowId row) override;
+  void abandon(DiskOpId id) override;
+
+ private:
+  // What the index's thread has yet to do.
+  struct IndexWork {
+    bool opens = false;
+    bool writes_clears = false;
+    std::optional<std::pair<DiskOpId, DiskLabel>> sync;
+
+    bool is_due() const { return opens || writes_clears || sync; }
+  };
+
+  FileDrive(DriveOptions options, std::unique_ptr<DiskProcess> process);
+
+  void submit(PieceQueue& queue, DiskOpId id, const DiskRow& row, MutableByteSpan in_pool);
+
+  void keep_index(DiskChannel& disk);
+  std::optional<IndexWork> next_index_work();
+  void announce(Result<DiskContents> contents);
+  Result<DiskContents> open_files(DiskChannel& disk);
+  Result<> sync_files(DiskChannel& disk, const DiskLabel& label);
+
+  void read_values(DiskChannel& disk);
+  void write_values(DiskChannel& disk);
+  std::vector<DiskCompletion> enter_rows(DiskChannel& disk, const std::vector<ValueIo*>& written);
+  void complete(const std::vector<DiskCompletion>& completions);
+
+  // Logs the error, if there is one.
+  bool succeeded(const Result<>& result);
+
+  const DriveOptions options_;
+  const std::unique_ptr<DiskProcess> process_;
+  DriveHost* host_ = nullptr;
+  DiskIndex index_;
+  PieceQueue reads_;  // Apart from the writes, so that no read waits behind one.
+  PieceQueue writes_;
+  bool has_sized_values_ = false;
+
+  std::mutex mutex_;
+  absl::flat_hash_map<DiskOpId, std::shared_ptr<ValueIo>> under_way_;
+  IndexWork index_work_;
+  std::condition_variable has_index_work_;
+  std::atomic<bool> has_index_news_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  Ticker complaints_{10s};
+
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,116 @@
+#include "owner/disk/index_format.h"
+
+#include <xxhash.h>
+
+#include "base/format_mark.h"
+
+namespace poolkv::owner {
+namespace {
+
+// These come before a header's bytes in every format.
+struct HeaderSeal {
+  uint64_t checksum = 0;
+  uint64_t size = 0;
+};
+
+std::optional<ByteSpan> unseal_header(ByteSpan bytes) {
+  const std::optional<HeaderSeal> seal = decode_first<HeaderSeal>(bytes);
+  if (!seal || seal->size > bytes.size() - sizeof *seal) {
+    return std::nullopt;
+  }
+  const ByteSpan body = bytes.subspan(sizeof *seal, seal->size);
+  return XXH3_64bits(body.data(), body.size()) == seal->checksum ? std::optional(body)
+                                                                 : std::nullopt;
+}
+
+// Of all the row's bytes after the checksum itself.
+uint64_t row_checksum(ByteSpan row, DiskRowId id, uint64_t label_id) {
+  const ByteSpan body = row.subspan(sizeof(uint64_t));
+  const uint64_t seed = XXH3_64bits_withSeed(&id, sizeof id, label_id);
+  return XXH3_64bits_withSeed(body.data(), body.size(), seed);
+}
+
+}  // namespace
+
+bool is_blank(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
+}
+
+Bytes encode_header(const IndexHeader& header) {
+  const Bytes body = encode_marked(header, kIndexFormat);
+  Bytes bytes = encode(HeaderSeal{XXH3_64bits(body.data(), body.size()), body.size()});
+  bytes.insert(bytes.end(), body.begin(), body.end());
+  POOLKV_CHECK(bytes.size() <= kHeaderBytes);
+  return bytes;
+}
+
+Result<ChosenHeader> choose_header(ByteSpan both) {
+  std::vector<ChosenHeader> whole;
+  bool has_blank = false;
+  for (size_t copy = 0; copy < kHeaderCopies; ++copy) {
+    const ByteSpan bytes = both.subspan(copy * kHeaderBytes, kHeaderBytes);
+    has_blank |= is_blank(bytes);
+    if (const std::optional<ByteSpan> body = unseal_header(bytes)) {
+      std::optional<IndexHeader> header = decode_marked<IndexHeader>(*body);
+      if (!header) {
+        return Error{ErrorCode::kInvalidArgument,
+                     "another release has written it, in format " + to_string(format_of(*body))};
+      }
+      whole.push_back({*std::move(header), copy});
+    }
+  }
+  if (whole.empty()) {
+    // A crash may have torn the very first header, before the second was begun.
+    return has_blank ? Result<ChosenHeader>(ChosenHeader{})
+                     : Error{ErrorCode::kInvalidArgument, "both headers of its index are damaged"};
+  }
+  ChosenHeader newest =
+      std::ranges::max(whole, {}, [](const ChosenHeader& one) { return one.header.sequence; });
+  // The other copy may have been a later run's.
+  if (whole.size() < kHeaderCopies || whole[0].header.sequence != whole[1].header.sequence) {
+    newest.header.label.is_closed_cleanly = false;
+  }
+  return newest;
+}
+
+RowBytes encode_row(const IndexRow& indexed, uint64_t label_id) {
+  const DiskRow& row = indexed.row;
+  POOLKV_CHECK(row.runs.size() <= kMostRunsPerValue);
+  StoredRow stored{indexed.sequence, row.value, row.generation, row.is_pinned, {}, row.hash};
+  std::ranges::copy(row.runs, stored.runs.begin());
+  const Bytes body = encode(stored, kIndexFormat);
+
+  RowBytes bytes{};
+  POOLKV_CHECK(sizeof(uint64_t) + body.size() <= bytes.size());
+  copy_bytes(body, bytes.data() + sizeof(uint64_t));
+  copy_bytes(encode(row_checksum(bytes, row.id, label_id)), bytes.data());
+  return bytes;
+}
+
+std::optional<IndexRow> decode_row(ByteSpan bytes, DiskRowId id, uint64_t label_id,
+                                   uint32_t pages) {
+  Decoder decoder(bytes, kIndexFormat);
+  uint64_t checksum = 0;
+  StoredRow stored;
+  if (!decoder.read(checksum) || checksum != row_checksum(bytes, id, label_id) ||
+      !decoder.read(stored)) {
+    return std::nullopt;
+  }
+  DiskRow row{id, stored.value, stored.generation, stored.is_pinned, {}, stored.hash};
+  uint64_t its_pages = 0;
+  for (const PageRun& run : stored.runs) {
+    if (uint64_t{run.first} + run.count > pages) {
+      return std::nullopt;
+    }
+    if (run.count > 0) {
+      row.runs.push_back(run);
+      its_pages += run.count;
+    }
+  }
+  if (its_pages != disk_pages_for(row.value.size)) {
+    return std::nullopt;
+  }
+  return IndexRow{stored.sequence, std::move(row)};
+}
+
+}  // namespace poolkv::owner

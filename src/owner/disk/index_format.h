@@ -1,0 +1,63 @@
+// The index file: two copies of its header, and then rows of one size. Each has its own checksum,
+// and is overwritten in place.
+#pragma once
+
+#include <poolkv/result.h>
+
+#include <string>
+
+#include "owner/core/disk/drive.h"
+
+namespace poolkv::owner {
+
+// Raise it only with a change to these files. The release before can then no longer use a disk.
+inline constexpr Format kIndexFormat = Format::k11;
+
+inline constexpr size_t kHeaderCopies = 2;
+inline constexpr uint32_t kHeaderBytes = 128 * kKiB;  // Room for a label with the most shards.
+// It divides a sector, so a power loss does not tear a row.
+inline constexpr uint32_t kRowBytes = 128;
+
+struct IndexHeader {
+  uint64_t sequence = 0;  // Counts the disk's syncs, across runs.
+  std::string owner;
+  DiskLabel label;
+};
+
+struct StoredRow {
+  uint64_t sequence = 0;  // Counts the disk's writes, across runs.
+  protocol::Value value;
+  protocol::NamespaceGeneration generation;
+  bool is_pinned = false;
+  std::array<PageRun, kMostRunsPerValue> runs{};  // The unused ones are empty.
+  DiskHash hash;
+};
+
+struct IndexRow {
+  uint64_t sequence = 0;
+  DiskRow row;
+};
+
+using RowBytes = std::array<std::byte, kRowBytes>;  // All zeros in a free row.
+
+constexpr uint64_t offset_of(DiskRowId row) {
+  return kHeaderCopies * kHeaderBytes + uint64_t{raw(row)} * kRowBytes;
+}
+
+bool is_blank(ByteSpan bytes);
+
+Bytes encode_header(const IndexHeader& header);
+
+struct ChosenHeader {
+  IndexHeader header;  // Blank if none has ever been whole.
+  size_t copy = 0;
+};
+// The newest whole one among the file's first bytes. An error says why they cannot be understood.
+Result<ChosenHeader> choose_header(ByteSpan both);
+
+// A row is believed only in its own place, and under the label's id that it was written with.
+RowBytes encode_row(const IndexRow& indexed, uint64_t label_id);
+// Empty unless the row is whole, and has just the pages that it needs, all among the first `pages`.
+std::optional<IndexRow> decode_row(ByteSpan bytes, DiskRowId id, uint64_t label_id, uint32_t pages);
+
+}  // namespace poolkv::owner

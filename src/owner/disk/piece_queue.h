@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "owner/disk/disk_process.h"
+#include "owner/disk/value_io.h"
+
+namespace poolkv::owner {
+
+// What one thread moves with one call.
+struct PieceBatch {
+  struct Part {
+    std::shared_ptr<ValueIo> value;
+    size_t piece = 0;
+    MutableByteSpan pages;  // In the thread's buffer. None if the value had failed already.
+  };
+
+  std::vector<Part> parts;
+  FileRange range;
+};
+
+// The pieces that wait for a thread. Neighbours on the disk are taken together, so that small
+// values share a system call, while many threads share a large one. For any thread.
+class PieceQueue {
+ public:
+  // Wakes nobody, so that its neighbours can join it.
+  void add(const std::shared_ptr<ValueIo>& value);
+  // Wakes one thread if there is work, and that one wakes the next.
+  void wake();
+  // Waits for work. Empty once the queue is closed.
+  std::optional<PieceBatch> take(MutableByteSpan buffer);
+  void close();
+
+ private:
+  PieceBatch take_neighbours(MutableByteSpan buffer);
+
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::deque<PieceBatch::Part> parts_;
+  bool is_closed_ = false;
+  std::atomic<bool> has_news_ = false;
+};
+
+}  // namespace poolkv::owner

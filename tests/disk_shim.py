@@ -1,0 +1,37 @@
+"""Faults of a running owner's disk, through a library that is preloaded into it."""
+
+from pathlib import Path
+
+from harness import BIN
+
+FAULTS = {
+    "slow": "each call takes 100 ms",
+    "hung": "no call returns until the fault ends",
+    "failing": "each call gives EIO",
+    "full": "each write gives ENOSPC",
+    "flipping": "a bit is wrong in each page that is read",
+    "forgetful": "writes succeed, and change nothing",
+}
+
+
+class DiskShim:
+    """Every owner that is started with `command` has the fault that was last set."""
+
+    def __init__(self, switch: Path) -> None:
+        self._switch = switch
+        self.set(None)
+
+    def command(self, argv: list[str]) -> list[str]:
+        library = BIN.parent / "test-bin" / "disk-shim.so"
+        assert library.exists(), "build it with `make everything TARGETS=disk-shim`"
+        return [
+            "env",
+            f"LD_PRELOAD={library}",
+            f"POOLKV_DISK_FAULT={self._switch}",
+            "ASAN_OPTIONS=verify_asan_link_order=0",
+            *argv,
+        ]
+
+    def set(self, fault: str | None) -> None:
+        assert fault is None or fault in FAULTS
+        self._switch.write_text(fault or "")

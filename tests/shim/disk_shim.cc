@@ -1,0 +1,81 @@
+// Preloaded into an owner, this makes its disk misbehave as the file $POOLKV_DISK_FAULT says at the
+// moment of each call. tests/disk_shim.py lists the faults.
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSlowCall = 100ms;
+constexpr size_t kFlippedEvery = 4096;
+
+std::string current_fault() {
+  std::string fault;
+  std::ifstream(std::getenv("POOLKV_DISK_FAULT")) >> fault;
+  return fault;
+}
+
+// Returns once the fault has done its waiting. There is none for other files.
+std::string suffer(int file) {
+  std::error_code has_no_name;
+  const auto path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), has_no_name);
+  if (path.filename() != "poolkv.index" && path.filename() != "poolkv.values") {
+    return "";
+  }
+  std::string fault = current_fault();
+  for (; fault == "hung"; fault = current_fault()) {
+    std::this_thread::sleep_for(20ms);
+  }
+  if (fault == "slow") {
+    std::this_thread::sleep_for(kSlowCall);
+  }
+  return fault;
+}
+
+int fail_with(int error) {
+  errno = error;
+  return -1;
+}
+
+template <class Function>
+Function* real(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+  const std::string fault = suffer(file);
+  if (fault == "failing") {
+    return fail_with(EIO);
+  }
+  const ssize_t got = real<decltype(pread)>("pread")(file, bytes, size, offset);
+  for (ssize_t place = 0; fault == "flipping" && place < got; place += kFlippedEvery) {
+    static_cast<char*>(bytes)[place] ^= 1;
+  }
+  return got;
+}
+
+extern "C" ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
+  const std::string fault = suffer(file);
+  if (fault == "failing" || fault == "full") {
+    return fail_with(fault == "full" ? ENOSPC : EIO);
+  }
+  if (fault == "forgetful") {
+    return static_cast<ssize_t>(size);
+  }
+  return real<decltype(pwrite)>("pwrite")(file, bytes, size, offset);
+}
+
+extern "C" int fdatasync(int file) {
+  return suffer(file) == "failing" ? fail_with(EIO) : real<decltype(fdatasync)>("fdatasync")(file);
+}

@@ -1,0 +1,79 @@
+#include <fstream>
+
+#include "scratch_drive.h"
+
+namespace poolkv::owner {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+using FilesOfADisk = ScratchDrive;
+
+TEST_F(FilesOfADisk, ArePrivate) {
+  open();
+  EXPECT_EQ(fs::status(options_.folder).permissions(), fs::perms::owner_all);
+  fs::permissions(path_of(DiskFile::kIndex), fs::perms::all);
+  open();
+  for (const DiskFile file : {DiskFile::kIndex, DiskFile::kValues}) {
+    EXPECT_EQ(fs::status(path_of(file)).permissions(), fs::perms{0600});
+  }
+}
+
+TEST_F(FilesOfADisk, KeepNoBytesAfterAFreshStart) {
+  open_and_sync();
+  write_page(0, 0);
+  options_.is_fresh = true;
+  const DiskContents found = open_and_sync();
+  EXPECT_EQ(found.label.id, 0);
+  EXPECT_TRUE(found.rows.empty());
+  EXPECT_TRUE(is_blank(as_bytes(contents_of(DiskFile::kValues)).first(kDiskPageBytes)));
+}
+
+TEST_F(FilesOfADisk, AreLeftAloneByAnotherOwnerEvenAFreshOne) {
+  open_and_sync();
+  write_page(0, 3000);
+  const DriveOptions rightful = options_;
+  for (const bool is_fresh : {false, true}) {
+    options_ = {rightful.folder, "owner-2", kMiB, is_fresh};
+    EXPECT_FALSE(open());
+  }
+  options_ = rightful;
+  EXPECT_EQ(read(open_and_sync().rows.at(0)), DiskResult::kDone);
+}
+
+TEST_F(FilesOfADisk, AreNotChangedByBeingOpened) {
+  open_and_sync();
+  write_page(0, 3000);
+  const uint64_t bytes = std::exchange(options_.bytes, kMiB);
+  EXPECT_TRUE(open());
+  options_.bytes = bytes;
+  EXPECT_EQ(read(open_and_sync().rows.at(0)), DiskResult::kDone);
+}
+
+TEST_F(FilesOfADisk, HaveOneUserAtATime) {
+  open();
+  EXPECT_THAT(DiskFiles().open(options_.folder).error().message, HasSubstr("another owner"));
+}
+
+TEST_F(FilesOfADisk, AreNeverLinksToOtherFiles) {
+  const fs::path other = root_ / "other";
+  std::ofstream(other) << "precious";
+  fs::create_directory(options_.folder);
+  fs::create_symlink(other, path_of(DiskFile::kValues));
+  EXPECT_THAT(DiskFiles().open(options_.folder).error().message, HasSubstr("is a link"));
+  fs::remove(path_of(DiskFile::kValues));
+  fs::create_hard_link(other, path_of(DiskFile::kValues));
+  EXPECT_THAT(DiskFiles().open(options_.folder).error().message, HasSubstr("is a link"));
+  EXPECT_EQ(fs::file_size(other), 8);
+}
+
+TEST_F(FilesOfADisk, DoNotFillAFilesystemThatIsTooSmall) {
+  DiskFiles files;
+  ASSERT_TRUE(files.open(options_.folder));
+  EXPECT_THAT(files.reserve(DiskFile::kValues, 2 * fs::space(root_).capacity).error().message,
+              HasSubstr("lower --disk-size"));
+}
+
+}  // namespace
+}  // namespace poolkv::owner
