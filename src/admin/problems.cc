@@ -190,6 +190,10 @@ void check_members(const FleetStatus& status, Problems& found) {
   name_some("silent owners", silent, found);
   name_some("owners that are awaited back from a restart", restarting, found);
   name_some("owners that are awaited while they reclaim their pools", reclaiming, found);
+  name_some(
+      "owners whose disks were not closed, and wait for `poolkv reclaim-disks` (run it unless "
+      "masters were restored from backups)",
+      status.owners_awaiting_order(), found);
   name_some("owners of another fleet", status.foreign_owners, found);
   name_some("owners that have not managed to join", status.joining_owners, found);
   if (machines.size() < status.settings.replicas) {
@@ -245,6 +249,16 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
 }
 
 }  // namespace
+
+std::vector<std::string> FleetStatus::owners_awaiting_order() const {
+  std::vector<std::string> names;
+  for (const OwnerStatus& owner : owners) {
+    if (is_present(owner) && *owner.report.awaits_order) {
+      names.push_back(owner.member.identity.name);
+    }
+  }
+  return names;
+}
 
 std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
   if (masters.empty()) {

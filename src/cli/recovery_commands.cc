@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "admin/order.h"
 #include "admin/order_files.h"
 #include "admin/roll_call_text.h"
 #include "admin/status.h"
@@ -69,6 +70,24 @@ Result<> print_recovery_commands(const admin::Access& access) {
                                        : "no master seems to need one, so see `poolkv status`")};
 }
 
+Result<> order_to_reclaim(const admin::Access& access, Duration patience) {
+  const Result<admin::FleetStatus> status = fetch_fresh_status(access, patience);
+  if (!status) {
+    return status.error();
+  }
+  const std::vector<std::string> waiting = status->owners_awaiting_order();
+  if (waiting.empty() && status->is_complete()) {
+    fmt::print("No owner waits for this order.\n");
+    return {};
+  }
+  Result<> given = admin::give_order(access, {protocol::Action::kReclaimDisks}, patience);
+  if (given) {
+    fmt::print("{} owners reclaim their disks. One that starts later needs the order again.\n",
+               waiting.size());
+  }
+  return given;
+}
+
 }  // namespace
 
 int recover(Flags& flags, const Arguments& arguments) {
@@ -82,6 +101,14 @@ int recover(Flags& flags, const Arguments& arguments) {
   }
   return exit_status(data_dir.empty() ? fleet.run(print_recovery_commands)
                                       : recover_here(data_dir, given));
+}
+
+int reclaim_disks(Flags& flags, const Arguments& arguments) {
+  Duration patience = 10s;
+  flags.add("--timeout", patience, "how long to wait for the masters");
+  return with_fleet(flags, arguments, [&](const admin::Access& access) {
+    return order_to_reclaim(access, patience);
+  });
 }
 
 // It takes the flags of release 0.1, so that a script is told the steps too.

@@ -34,13 +34,15 @@ enum class Action : uint8_t {
   kClearNamespace,
   kRemoveNamespace,  // Clears it, and frees its id.
   kSetQuotas,
+  kReclaimDisks,  // The masters are not on backups, so the present heirs may trust their disks.
 };
 
 constexpr auto later_values(Action /*any*/) {
   return std::to_array<LaterValue<Action>>({{Action::kFinishUpgrade, Format::k11},
                                             {Action::kClearNamespace, Format::k11},
                                             {Action::kRemoveNamespace, Format::k11},
-                                            {Action::kSetQuotas, Format::k11}});
+                                            {Action::kSetQuotas, Format::k11},
+                                            {Action::kReclaimDisks, Format::k11}});
 }
 
 // To the root's leader. Answered with an OrderResult once it is committed.

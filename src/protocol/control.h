@@ -38,6 +38,9 @@ struct Standing {
   uint16_t voters = 0;  // How many the group has, by that log.
 };
 
+// Random, and new whenever a master starts.
+enum class MasterRun : uint64_t {};
+
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
 // else from a link unless the last of these named its own fleet.
 //
@@ -56,6 +59,7 @@ struct CheckInReply {
   std::vector<Standing> standings;
   bool is_being_reset = false;  // Unused. Only release 0.1 sets it.
   Time asked;                   // When the check-in that it answers was sent, if there was one.
+  HintSince<Format::k11, MasterRun> run;
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

@@ -144,6 +144,7 @@ struct OwnerReport {
   HintSince<Format::k11, PoolReport> pool;
   HintSince<Format::k11, uint64_t> reclaimed_copies;
   HintSince<Format::k11, uint64_t> unreclaimed_copies;  // Inherited, and yet to be decided.
+  HintSince<Format::k11, bool> awaits_order;            // To reclaim its disk.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large

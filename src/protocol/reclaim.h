@@ -10,7 +10,7 @@
 
 namespace poolkv::protocol {
 
-// Drawn when a pool is made. Zero for one that ends with its process.
+// Drawn when a pool is made, and shared with its disk. Zero if both end with their process.
 enum class PoolId : uint64_t {};
 
 // What an owner reports of its pool, until the root has committed it.
@@ -18,6 +18,7 @@ struct PoolReport {
   PoolId id{};
   bool is_restarting = false;
   bool has_reclaimed = false;  // Every copy that it inherited is its own now, or given up.
+  bool is_shutting_down = false;
 };
 
 // What the root has committed of a member's pool.
@@ -28,6 +29,10 @@ struct KeptPool {
   std::vector<Incarnation> awaited;
   // The latest `id` that was not zero. A new keeper has the pool before the root can hear of it.
   PoolId last_id{};
+  // It is stopping with its values on its disk. It counts as draining, but only its pins move.
+  bool is_shutting_down = false;
+  // By the operator's order. It ends with the incarnation, or a backup could bring it back.
+  bool may_reclaim_disk = false;
 };
 
 struct Claim {

@@ -11,6 +11,7 @@
 namespace poolkv::owner {
 namespace {
 
+// In format 10, since the program that is started may be of either release.
 constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
 
 }  // namespace
@@ -18,7 +19,7 @@ constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
 Error start_afresh(const std::filesystem::path& program, char** argv,
                    const protocol::CheckInReply& successor) {
   std::string text;
-  for (const std::byte byte : encode(successor)) {
+  for (const std::byte byte : encode(successor, Format::k10)) {
     text += fmt::format("{} ", std::to_integer<unsigned>(byte));
   }
   setenv(kVariable, text.c_str(), 1);
@@ -33,7 +34,7 @@ protocol::CheckInReply inherited_fleet() {
   for (unsigned number = 0; numbers >> number;) {
     bytes.push_back(static_cast<std::byte>(number));
   }
-  return decode<protocol::CheckInReply>(bytes).value_or(protocol::CheckInReply{});
+  return decode<protocol::CheckInReply>(bytes, Format::k10).value_or(protocol::CheckInReply{});
 }
 
 }  // namespace poolkv::owner

@@ -139,6 +139,29 @@ TEST_F(HeirsTest, CopiesStayOnDistinctMachines) {
   EXPECT_FALSE(reclaims(start("a", kPoolOfA, "c")));
 }
 
+TEST_F(HeirsTest, AnOwnerThatShutsDownIsAwaitedUnlessItIsDrained) {
+  const Roster& roster = shard_.roster();
+  order(SetPool{a_, {.id = kPoolOfA, .is_shutting_down = true}});
+  EXPECT_FALSE(takes_copies(*root_.find(a_)));
+  EXPECT_TRUE(roster.is_shutting_down(a_));
+  order(SetHealth{a_, /*silent=*/true});
+  EXPECT_EQ(roster.patience_with(a_), protocol::kRepairAfterRestart);
+
+  order(SetPool{b_, {.id = kPoolOfB, .is_shutting_down = true}});
+  order(protocol::Order{protocol::Action::kDrainOwner, "b"});
+  EXPECT_FALSE(roster.is_shutting_down(b_));
+}
+
+TEST_F(HeirsTest, TheOrderToReclaimDisksHoldsOnlyForTheHeirsOfItsTime) {
+  const auto may_reclaim = [&](Incarnation one) { return root_.find(one)->pool->may_reclaim_disk; };
+  const Incarnation heir = start("a", kPoolOfA);
+  EXPECT_FALSE(may_reclaim(heir));
+  order(protocol::Order{protocol::Action::kReclaimDisks});
+  EXPECT_TRUE(may_reclaim(heir));
+  EXPECT_FALSE(may_reclaim(start("a", kPoolOfA)));
+  EXPECT_FALSE(may_reclaim(start("b", kPoolOfB)));
+}
+
 TEST_F(HeirsTest, RepairsWaitLongestForARestartThatIsKnownOf) {
   const Roster& roster = shard_.roster();
   order(SetHealth{a_, /*silent=*/true});

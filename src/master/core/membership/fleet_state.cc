@@ -208,6 +208,9 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
   }
   if (order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner) {
     effect.result = {order.nonce, change_owner(order, effect)};
+  } else if (order.action == Action::kReclaimDisks) {
+    let_heirs_reclaim_disks();
+    effect.result = {order.nonce};
   } else if (order.action == Action::kSetQuotas) {
     effect.result = {order.nonce, set_quotas(order)};
   } else if (order.action >= Action::kClearNamespace) {
@@ -337,6 +340,15 @@ std::string FleetState::set_quotas(const protocol::Order& order) {
   return "";
 }
 
+void FleetState::let_heirs_reclaim_disks() {
+  for (Member& member : facts_.members) {
+    if (!member.pool->awaited.empty() && member.state != OwnerState::kRemoved) {
+      member.pool->may_reclaim_disk = true;
+      member.changed_at = facts_.version;
+    }
+  }
+}
+
 protocol::Namespace* FleetState::open_namespace(const std::string& name) {
   std::vector<protocol::Namespace>& all = *facts_.namespaces;
   if (all.empty()) {
@@ -377,7 +389,8 @@ void FleetState::set_health(Member& member, bool silent, bool leaving) const {
   if (silent || member.pool->is_restarting) {
     member.state = OwnerState::kSilent;
   } else {
-    member.state = member.leaving ? OwnerState::kDraining : OwnerState::kLive;
+    const bool drains = member.leaving || member.pool->is_shutting_down;
+    member.state = drains ? OwnerState::kDraining : OwnerState::kLive;
   }
   member.changed_at = facts_.version;
 }

@@ -145,6 +145,7 @@ class FleetState {
   std::string set_quotas(const protocol::Order& order);
   std::string change_namespace(const protocol::Order& order);
 
+  void let_heirs_reclaim_disks();
   protocol::Namespace* open_namespace(const std::string& name);  // Null if there are too many.
   void remember_address(const protocol::MasterInfo& master);
   protocol::Member* member_named(const std::string& name);

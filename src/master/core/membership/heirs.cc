@@ -27,6 +27,7 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {
   return report.id != pool.id || report.is_restarting != pool.is_restarting ||
+         report.is_shutting_down != pool.is_shutting_down ||
          (report.has_reclaimed && !pool.awaited.empty());
 }
 
@@ -34,6 +35,7 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   pool.id = report.id;
   pool.last_id = report.id != PoolId{} ? report.id : pool.last_id;
   pool.is_restarting = report.is_restarting;
+  pool.is_shutting_down = report.is_shutting_down;
   if (report.has_reclaimed) {
     pool.awaited.clear();
   }
@@ -44,7 +46,9 @@ Roster::Pool pool_in_roster(const protocol::Member& member) {
   if (member.pool->id == PoolId{} || member.leaving) {
     return Roster::Pool::kNotKept;
   }
-  return member.pool->is_restarting ? Roster::Pool::kAwaitsSuccessor : Roster::Pool::kKept;
+  return member.pool->is_restarting || member.pool->is_shutting_down
+             ? Roster::Pool::kAwaitsSuccessor
+             : Roster::Pool::kKept;
 }
 
 }  // namespace poolkv::master

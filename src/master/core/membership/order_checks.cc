@@ -15,7 +15,8 @@ bool is_plain_address(const std::string& address) {
 }  // namespace
 
 std::string fault_of(const protocol::Order& order) {
-  if (order.action == protocol::Action::kFinishUpgrade) {
+  if (order.action == protocol::Action::kFinishUpgrade ||
+      order.action == protocol::Action::kReclaimDisks) {
     return order.name.empty() && order.address.empty() ? "" : "this order names nobody";
   }
   if (order.action > protocol::Action::kSetQuotas) {

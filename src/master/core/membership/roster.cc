@@ -65,6 +65,12 @@ bool Roster::is_gone(Incarnation owner) const {
   return is_fenced(owner) && (!heir_of(owner) || !enforced(Safeguard::kAwaitHeirs));
 }
 
+bool Roster::is_shutting_down(Incarnation owner) const {
+  const Entry* entry = find(owner);
+  return entry != nullptr && entry->state == protocol::OwnerState::kDraining &&
+         *entry->pool == Pool::kAwaitsSuccessor;
+}
+
 std::optional<Incarnation> Roster::heir_of(Incarnation owner) const {
   const auto found = std::ranges::lower_bound(*awaited, owner, {}, &Awaited::incarnation);
   return found != awaited->end() && found->incarnation == owner ? std::optional(found->heir)

@@ -60,6 +60,8 @@ struct Roster {
   bool is_fenced(Incarnation owner) const;  // So is a vacancy.
   bool is_away(Incarnation owner) const;    // Fenced or silent.
   bool is_gone(Incarnation owner) const;    // Fenced, and not awaited.
+  // Of its values only the pinned ones move. The others await its successor, on its disk.
+  bool is_shutting_down(Incarnation owner) const;
   std::optional<Incarnation> heir_of(Incarnation owner) const;
   // The owner whose pool has the holder's copies: itself, or its heir. Null if there is none.
   const Entry* keeper_of(Incarnation holder) const;

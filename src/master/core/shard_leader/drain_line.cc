@@ -38,9 +38,10 @@ void DrainLine::review(const Roster& roster, Time now) {
 std::vector<DrainLine::Drain> DrainLine::drains_in_order(const Roster& roster) const {
   std::vector<Drain> drains;
   for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
-    if (const protocol::Fill fill = leases_.fill_of(owner);
-        state == OwnerState::kDraining && fill.saved > 0) {
-      drains.push_back({part_of_pool(owner, fill.pinned), part_of_pool(owner, fill.saved), owner});
+    const protocol::Fill fill = leases_.fill_of(owner);
+    const Percent to_move = roster.is_shutting_down(owner) ? fill.pinned : fill.saved;
+    if (state == OwnerState::kDraining && to_move > 0) {
+      drains.push_back({part_of_pool(owner, fill.pinned), part_of_pool(owner, to_move), owner});
     }
   }
   std::ranges::sort(drains);

@@ -106,7 +106,8 @@ bool Repairer::is_due(const Record& record, Incarnation holder, Purpose purpose)
            zones.could_be_wider(record.holders) && !state_.roster().is_degraded(record.holders);
   }
   return std::ranges::binary_search(going_, holder) &&
-         state_.roster().is_away(holder) == (purpose == Purpose::kRepair);
+         state_.roster().is_away(holder) == (purpose == Purpose::kRepair) &&
+         (record.pinned || !state_.roster().is_shutting_down(holder));
 }
 
 void Repairer::on_applied(const Digest& key, const Effect& effect, Time now) {
