@@ -11,11 +11,12 @@
 namespace poolkv {
 
 // Reads a byte of each page. That maps it, or raises SIGBUS if it is poisoned.
-inline void touch_pages(ByteSpan bytes, size_t page_bytes = 4 * kKiB) {
+inline void touch_pages(ByteSpan bytes) {
+  constexpr size_t kSmallestPage = 4 * kKiB;
   while (!bytes.empty()) {
     [[maybe_unused]] const std::byte touched =
         *static_cast<const volatile std::byte*>(bytes.data());
-    const size_t rest = page_bytes - reinterpret_cast<uintptr_t>(bytes.data()) % page_bytes;
+    const size_t rest = kSmallestPage - reinterpret_cast<uintptr_t>(bytes.data()) % kSmallestPage;
     bytes = bytes.subspan(std::min(bytes.size(), rest));
   }
 }

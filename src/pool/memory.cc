@@ -78,9 +78,15 @@ Mapping::~Mapping() {
   }
 }
 
+// Each stretch is read at its end. In a mapping that starts within one, the first fault reaches
+// into the next, where a read at the start would then map nothing.
 void map_ahead(ByteSpan bytes) {
-  constexpr size_t kFaultAroundBytes = 64 * kKiB;
-  touch_pages(bytes, kFaultAroundBytes);
+  while (!bytes.empty()) {
+    const size_t passed = reinterpret_cast<uintptr_t>(bytes.data()) % kFaultAroundBytes;
+    const ByteSpan stretch = bytes.first(std::min(bytes.size(), kFaultAroundBytes - passed));
+    touch_pages(stretch.last(1));
+    bytes = bytes.subspan(stretch.size());
+  }
 }
 
 Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers) {

@@ -46,6 +46,9 @@ class Mapping {
   MutableByteSpan bytes_;
 };
 
+// What one read that faults maps, by Linux's default.
+inline constexpr size_t kFaultAroundBytes = 64 * kKiB;
+
 // Takes the page faults of a part of a mapping now. A read that faults maps the pages around it as
 // well, and maps them writable if the mapping is.
 void map_ahead(ByteSpan bytes);

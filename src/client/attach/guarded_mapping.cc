@@ -180,9 +180,15 @@ std::byte* map_own_pages(std::byte* start, size_t bytes) {
   return static_cast<std::byte*>(pages);
 }
 
-bool covers_a_huge_page(ByteSpan bytes) {
+// The most of these bytes that one fault can map, given an address that suits them.
+size_t bytes_per_fault(ByteSpan bytes) {
   const auto start = reinterpret_cast<uintptr_t>(bytes.data());
-  return pool::round_up(start, pool::kHugePageBytes) + pool::kHugePageBytes <= start + bytes.size();
+  for (const size_t unit : {pool::kHugePageBytes, pool::kFaultAroundBytes}) {
+    if (pool::round_up(start, unit) + unit <= start + bytes.size()) {
+      return unit;
+    }
+  }
+  return getpagesize();
 }
 
 bool map_again_at(std::byte* start, ByteSpan in_pool, pool::Access access) {
@@ -210,11 +216,9 @@ Result<MappedParts> map_again_guarded(std::span<const ByteSpan> parts, pool::Acc
   size_t alignment = page_bytes;
   for (const ByteSpan part : parts) {
     size_t offset = end == 0 ? 0 : pool::round_up(end, page_bytes) + page_bytes;
-    // A huge page is mapped in one step, but only at an address that suits it.
-    if (covers_a_huge_page(part)) {
-      alignment = pool::kHugePageBytes;
-      offset += (reinterpret_cast<uintptr_t>(part.data()) - offset) % alignment;
-    }
+    const size_t unit = bytes_per_fault(part);
+    alignment = std::max(alignment, unit);
+    offset += (reinterpret_cast<uintptr_t>(part.data()) - offset) % unit;
     offsets.push_back(offset);
     end = offset + part.size();
   }

@@ -47,6 +47,29 @@ class PoolTest : public testing::Test {
                      kSlots};
 };
 
+bool is_mapped(const std::byte* page) {
+  const Fd pagemap(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  uint64_t entry = 0;
+  const uint64_t offset = reinterpret_cast<uintptr_t>(page) / getpagesize() * sizeof entry;
+  return pread(pagemap.get(), &entry, sizeof entry, static_cast<off_t>(offset)) > 0 &&
+         entry >> 63 == 1;
+}
+
+TEST(MapAhead, MapsEveryPageWhereverTheMappingStarts) {
+  constexpr size_t kBytes = 4 * kFaultAroundBytes;
+  const size_t page = getpagesize();
+  const SharedMemory memory = *share_memory("test", kBytes, Writers::kAnyone);
+  std::ranges::fill(memory.mapping.bytes(), std::byte{1});
+  for (size_t start = 0; start < kFaultAroundBytes; start += page) {
+    const Mapping again = *Mapping::of(memory.file, kBytes, Access::kReadWrite);
+    ASSERT_EQ(mprotect(again.bytes().data(), start, PROT_NONE), 0);
+    map_ahead(again.bytes().subspan(start));
+    for (size_t offset = start; offset < kBytes; offset += page) {
+      ASSERT_TRUE(is_mapped(&again.bytes()[offset])) << offset << " from " << start;
+    }
+  }
+}
+
 TEST_F(PoolTest, AKeptPoolGrowsIntoAnotherSegmentAndLeavesFormerViewsAlone) {
   const Extent last{kPoolBytes - 1, 1};
   pool_->bytes(last)[0] = std::byte{7};
