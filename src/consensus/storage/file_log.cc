@@ -13,6 +13,10 @@ namespace {
 // power loss can hide damage, and only to what was written this shortly before.
 constexpr auto kManifestSyncInterval = 250ms;
 
+// A run begins before a spare segment is ready, and each sync of a file that grows also commits the
+// file system's journal. So a log that turns out to be busy leaves that file early.
+constexpr uint64_t kMostGrowth = 256 * kKiB;
+
 }  // namespace
 
 SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
@@ -156,8 +160,15 @@ Result<> FileLog::update_manifest(Position start, bool durably) {
   return result;
 }
 
+bool FileLog::needs_new_segment(size_t bytes) {
+  return !segment_ || (offset_ > 0 && offset_ + bytes > kSegmentBytes) ||
+         (!is_segment_prewritten_ && offset_ >= kMostGrowth && stock_.has_spare());
+}
+
 Result<> FileLog::write(ByteSpan records) {
-  if (!segment_ || (offset_ > 0 && offset_ + records.size() > kSegmentBytes)) {
+  if (needs_new_segment(records.size())) {
+    segment_ = Fd();  // A try that fails may have named the next one already.
+    is_segment_prewritten_ = stock_.has_spare();
     Result<Fd> next = stock_.begin_segment(written_);
     if (!next) {
       return next.error();

@@ -35,6 +35,7 @@ class FileLog {
   void run(const std::stop_token& stop);
   // False if it was stopped first.
   bool write_durably(const std::vector<Bytes>& appends, const std::stop_token& stop);
+  bool needs_new_segment(size_t bytes);
   Result<> write(ByteSpan records);
   Result<> update_manifest(Position start, bool durably);
 
@@ -47,6 +48,7 @@ class FileLog {
   std::atomic<Position> durable_ = 0;
   Position written_ = 0;  // And synced.
   Fd segment_;            // Each run begins a new one, and so never writes behind a torn record.
+  bool is_segment_prewritten_ = false;
   uint64_t offset_ = 0;
   Bytes records_;
 

@@ -57,6 +57,11 @@ Result<Fd> SegmentStock::begin_segment(Position start) {
   return file;
 }
 
+bool SegmentStock::has_spare() {
+  const std::lock_guard lock(mutex_);
+  return !spares_.empty();
+}
+
 void SegmentStock::trim(Position position) {
   const std::lock_guard lock(mutex_);
   trimmed_ = position;

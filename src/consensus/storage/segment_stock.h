@@ -22,6 +22,7 @@ class SegmentStock {
   explicit SegmentStock(Path folder);
 
   Result<Fd> begin_segment(Position start);
+  bool has_spare();
   void trim(Position position);
 
  private:

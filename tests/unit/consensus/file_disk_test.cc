@@ -247,6 +247,20 @@ TEST_F(FileDiskTest, RecycledSegmentsShowNoneOfTheirOldRecords) {
   EXPECT_EQ(troubles_, 0);
 }
 
+TEST_F(FileDiskTest, ABusyLogSoonWritesToASegmentThatNeedNotGrow) {
+  Texts texts;
+  const auto append_one = [&](size_t size) {
+    append(texts.emplace_back(size, static_cast<char>(texts.size())));
+    return syncs();
+  };
+  ASSERT_TRUE(append_one(kSegmentBytes / 16));
+  ASSERT_TRUE(eventually([&] {
+    return append_one(1) &&
+           fs::file_size(segment_path(folder_, list_segments(folder_).back())) == kSegmentBytes;
+  }));
+  EXPECT_TRUE(reopen() == texts);
+}
+
 TEST_F(FileDiskTest, AFullDiskHoldsWritesUpAndLosesNone) {
   ASSERT_TRUE(save({"old"}));
   const std::string large(2 * kMiB, 'x');
