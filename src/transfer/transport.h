@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <variant>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -91,7 +92,7 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Ends in exactly one `on_pulled`. After that, `into` is never written.
+  // Ends in exactly one `Pulled`. After that, `into` is never written.
   virtual void pull(const Pull& pull) = 0;
   // Ends the pull soon, and its source sends no more. It may yet end in any other way.
   virtual void withdraw(PullId id) = 0;
@@ -105,8 +106,8 @@ class Transport {
   // Exactly once for each. The source may then change the bytes, so nobody must believe any more.
   virtual void take_back(const protocol::ReturnedLink& link) = 0;
 
-  // Each `on_asked` gets one of these two, at once or later. `serve` ends in exactly one
-  // `on_served`, within a bounded time, after which no receiver can believe bytes read from `from`.
+  // Each `Asked` gets one of these two, at once or later. `serve` ends in exactly one
+  // `Served`, within a bounded time, after which no receiver can believe bytes read from `from`.
   virtual void serve(ServeId id, Extent from) = 0;
   virtual void decline(ServeId id) = 0;
 
@@ -120,6 +121,28 @@ class Transport {
   virtual Duration backlog() const = 0;
 };
 
+struct Asked {
+  ServeId id{};
+  Route route;
+};
+
+struct Served {
+  ServeId id{};
+};
+
+struct Noted {
+  Incarnation sender{};
+  Bytes note;
+};
+
+struct Pulled {
+  PullId id{};
+  PullResult result{};
+  PullTimes times;
+};
+
+using Event = std::variant<Asked, Served, Noted, Pulled>;
+
 // Called on any of the transport's threads.
 class TransportEvents {
  public:
@@ -127,11 +150,10 @@ class TransportEvents {
 
   virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
 
-  // These come in runs, and `on_lull` ends each. What they call for can wait until then.
-  virtual void on_asked(ServeId id, const Route& route) = 0;
-  virtual void on_served(ServeId id) = 0;
-  virtual void on_note(Incarnation sender, ByteSpan note) = 0;
-  virtual void on_pulled(PullId id, PullResult result, PullTimes times) = 0;
+  // A run of them comes at once, and not between the copies of its values, each of which leaves the
+  // caches cold. Only `serve` and `decline` are due now.
+  virtual void on_events(std::span<const Event> events) = 0;
+  // Time for whatever else they call for. None follows if values were only served.
   virtual void on_lull() = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "base/overloaded.h"
 #include "base/scheduling.h"
 #include "service/units.h"
 
@@ -531,24 +532,21 @@ void Daemon::on_worker_removed(WorkerId worker) {
   parts_.kept->remove_worker(worker);
 }
 
-void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result,
-                       transfer::PullTimes times) {
+void Daemon::on_events(std::span<const transfer::Event> events) {
   tell([&](Time now) {
-    ++pulls_.at(raw(result));
-    core_.on_pulled(id, result, now, times);
+    const Overloaded handle{
+        [&](const transfer::Asked& asked) { core_.on_asked(asked.id, asked.route, now); },
+        [&](const transfer::Served& served) { core_.on_served(served.id, now); },
+        [&](const transfer::Noted& noted) { core_.on_note(noted.sender, noted.note, now); },
+        [&](const transfer::Pulled& pulled) {
+          ++pulls_.at(raw(pulled.result));
+          core_.on_pulled(pulled.id, pulled.result, now, pulled.times);
+        },
+    };
+    for (const transfer::Event& event : events) {
+      std::visit(handle, event);
+    }
   });
-}
-
-void Daemon::on_asked(transfer::ServeId id, const transfer::Route& route) {
-  tell([&](Time now) { core_.on_asked(id, route, now); });
-}
-
-void Daemon::on_served(transfer::ServeId id) {
-  tell([&](Time now) { core_.on_served(id, now); });
-}
-
-void Daemon::on_note(Incarnation sender, ByteSpan note) {
-  tell([&](Time now) { core_.on_note(sender, note, now); });
 }
 
 void Daemon::on_unreachable(Incarnation peer) {

@@ -94,11 +94,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) override;
   void on_worker_removed(WorkerId worker) override;
 
-  void on_pulled(transfer::PullId id, transfer::PullResult result,
-                 transfer::PullTimes times) override;
-  void on_asked(transfer::ServeId id, const transfer::Route& route) override;
-  void on_served(transfer::ServeId id) override;
-  void on_note(Incarnation sender, ByteSpan note) override;
+  void on_events(std::span<const transfer::Event> events) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override { act(); }
 

@@ -148,7 +148,14 @@ void Link::give_way_to_reads() const {
   }
 }
 
+void Link::tell_events() {
+  if (!events_.empty()) {
+    context_.events.on_events(std::exchange(events_, {}));
+  }
+}
+
 void Link::end_run_of_events() {
+  tell_events();
   if (std::exchange(owes_lull_, false)) {
     context_.events.on_lull();
   }

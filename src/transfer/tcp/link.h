@@ -61,9 +61,11 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   Next write_outbox(bool more_follows = false);
 
   void give_way_to_reads() const;
+  void tell_events();
   void end_run_of_events();
 
   Context& context_;
+  std::vector<Event> events_;  // Those that are yet to be told.
   bool owes_lull_ = false;
   std::optional<Channel> channel_;
   Bytes outbox_;                         // Frames, which `write_outbox` signs.

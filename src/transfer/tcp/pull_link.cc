@@ -161,8 +161,7 @@ void PullLink::wind_up() {
   }
   take_abandoned();
   for (const auto& [ask, receipt] : std::exchange(receipts_, {})) {
-    listener_.on_piece_ended(*this, receipt.piece, PullResult::kUnreachable, 0);
-    owes_lull_ = true;
+    hand_in(receipt, PullResult::kUnreachable);
   }
   end_run_of_events();
 }
@@ -288,8 +287,15 @@ void PullLink::end_piece(AskId ask, PullResult result) {
   if (receipts_.empty() || last_heard() - timed_since_ > kLongestTiming) {
     tell_timing();
   }
-  listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum);
-  owes_lull_ = true;
+  hand_in(receipt, result);
+}
+
+void PullLink::hand_in(const Receipt& receipt, PullResult result) {
+  if (const auto pulled =
+          listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum)) {
+    events_.emplace_back(*pulled);
+    owes_lull_ = true;
+  }
 }
 
 void PullLink::tell_timing() {

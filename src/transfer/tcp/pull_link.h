@@ -31,9 +31,9 @@ class PullLink : public Link, private ReplyStream::Receiver {
    public:
     virtual ~Listener() = default;
 
-    // The link no longer writes to the piece.
-    virtual void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
-                                uint32_t checksum) = 0;
+    // The link no longer writes to the piece. Empty unless that ends its pull.
+    virtual std::optional<Pulled> on_piece_ended(PullLink& link, const Piece& piece,
+                                                 PullResult result, uint32_t checksum) = 0;
     // Once this returns, the link is given nothing more.
     virtual void on_closed(PullLink& link) = 0;
   };
@@ -99,6 +99,7 @@ class PullLink : public Link, private ReplyStream::Receiver {
   void take_abandoned();
   Next read_replies();
   void end_piece(AskId ask, PullResult result);
+  void hand_in(const Receipt& receipt, PullResult result);
   void tell_timing();
 
   Listener& listener_;

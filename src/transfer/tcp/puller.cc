@@ -125,8 +125,8 @@ void Puller::sweep(Time now) {
   sources_.sweep(now);
 }
 
-void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
-                            uint32_t checksum) {
+std::optional<Pulled> Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                                             uint32_t checksum) {
   const uint32_t share =
       crc32c_share(checksum, piece.route.size - piece.offset - piece.into.size());
   std::unique_lock lock(mutex_);
@@ -145,7 +145,7 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   ask_more();
   if (!is_over) {
     unlock_and_flush(std::move(lock));
-    return;
+    return std::nullopt;
   }
   const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
   const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
@@ -156,7 +156,7 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   spdlog::debug("{} {} bytes of value {}:{} from incarnation {}",
                 outcome == PullResult::kComplete ? "pulled" : "failed to pull", piece.route.size,
                 raw(piece.route.value.writer), piece.route.value.sequence, raw(piece.route.source));
-  context_.events.on_pulled(piece.pull, outcome, times);
+  return Pulled{piece.pull, outcome, times};
 }
 
 void Puller::on_closed(PullLink& link) {

@@ -78,8 +78,8 @@ class Puller : private PullLink::Listener {
     Time since;
   };
 
-  void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
-                      uint32_t checksum) override;
+  std::optional<Pulled> on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                                       uint32_t checksum) override;
   void on_closed(PullLink& link) override;
 
   void carry_out(const Warm& warm);

@@ -45,12 +45,14 @@ Link::Next ServeLink::exchange() {
   const size_t waiting = unanswered_.size();
   is_reading_ = true;
   const Next after_reading = read_requests();
+  tell_events();
   is_reading_ = false;
   const bool was_asked = unanswered_.size() > waiting;
   take_answers();
   if (was_asked && !unanswered_.empty()) {
     handle(Ping{});  // A relay that still waits for the bytes is not to be taken for stopped.
     has_relayed_ = true;
+    owes_lull_ = true;
   }
   set_busy(is_sending());
   const Next next =
@@ -106,6 +108,7 @@ Link::Next ServeLink::read_requests() {
     if (*count < room.size() && !channel_->has_buffered_input()) {
       return Next::kAwaitInput;
     }
+    tell_events();  // Or a flood of them would keep the core's lock for long.
   }
   return Next::kMoreToDo;
 }
@@ -129,8 +132,7 @@ bool ServeLink::handle(const Ask& ask) {
   services_.emplace(ask.id, Service{id, ask, deadline});
   unanswered_.emplace(id, ask.id);
   due_ = std::min(due_.load(), deadline);
-  context_.events.on_asked(id, ask.route);
-  owes_lull_ = true;
+  events_.emplace_back(Asked{id, ask.route});
   return true;
 }
 
@@ -148,7 +150,7 @@ bool ServeLink::handle(const Ping& /*ping*/) {
 }
 
 bool ServeLink::handle(const Note& note) {
-  context_.events.on_note(channel_->peer(), note.text);
+  events_.emplace_back(Noted{channel_->peer(), note.text});
   owes_lull_ = true;
   return true;
 }
@@ -173,6 +175,7 @@ void ServeLink::take_answers() {
     const AskId ask = unanswered_.extract(id).mapped();
     if (!from) {
       services_.erase(ask);
+      owes_lull_ = true;
       append_reply({ask, ReplyKind::kDeclined}, replies_);
       continue;
     }
@@ -244,8 +247,7 @@ void ServeLink::release_if_unwanted(AskId ask) {
   const auto found = services_.find(ask);
   if (found != services_.end() && !found->second.is_wanted && found->second.unsent &&
       ask != chunk_ask_) {
-    context_.events.on_served(services_.extract(found).mapped().id);
-    owes_lull_ = true;
+    events_.emplace_back(Served{services_.extract(found).mapped().id});
   }
 }
 

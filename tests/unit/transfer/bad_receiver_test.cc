@@ -122,6 +122,20 @@ TEST_F(BadReceiverTest, RepeatsANote) {
   EXPECT_EQ(source_.state().notes.size(), 1);
 }
 
+TEST_F(BadReceiverTest, EndsARunWithGarbageAndTheRestIsStillToldTogether) {
+  RawPeer receiver = greet();
+  const std::vector<Request> run{ask_for(source_.store(1000)), Note{Bytes(1)}, Note{Bytes(2)}};
+  Bytes frames;
+  for (const Request& request : run) {
+    std::ranges::copy(receiver.frame(request), std::back_inserter(frames));
+  }
+  frames.resize(frames.size() + 100);
+  receiver.write(frames);
+  ASSERT_TRUE(has_released_after_an_ask());
+  EXPECT_EQ(source_.state().longest_run, run.size());
+  EXPECT_EQ(source_.state().notes, (std::vector{Bytes(1), Bytes(2)}));
+}
+
 TEST_F(BadReceiverTest, PingsForEverAndReadsNothing) {
   RawPeer receiver = greet();
   const auto pings = [&] {

@@ -132,34 +132,37 @@ TestOwner::State TestOwner::state() {
   return state_;
 }
 
-void TestOwner::on_pulled(PullId id, PullResult result, PullTimes times) {
+void TestOwner::on_events(std::span<const Event> events) {
   locked([&] {
-    POOLKV_CHECK(state_.results.emplace(id, result).second);
-    state_.last_connecting = times.connecting;
-    state_.last_backlog = times.backlog;
-  });
-}
-
-void TestOwner::on_asked(ServeId id, const Route& route) {
-  locked([&] {
-    ++state_.asked;
-    if (std::ranges::count(state_.late, route.value) > 0) {
-      state_.held.emplace(id, route);
-    } else {
-      answer(id, route);
+    state_.longest_run = std::max(state_.longest_run, events.size());
+    for (const Event& event : events) {
+      std::visit([this](const auto& what) { handle(what); }, event);
     }
   });
 }
 
-void TestOwner::on_served(ServeId /*id*/) {
-  locked([&] { POOLKV_CHECK(state_.leases-- > 0); });
+void TestOwner::handle(const Pulled& pulled) {
+  POOLKV_CHECK(state_.results.emplace(pulled.id, pulled.result).second);
+  state_.last_connecting = pulled.times.connecting;
+  state_.last_backlog = pulled.times.backlog;
 }
 
-void TestOwner::on_note(Incarnation sender, ByteSpan note) {
-  locked([&] {
-    state_.notes.emplace_back(note.begin(), note.end());
-    state_.last_note_from = sender;
-  });
+void TestOwner::handle(const Asked& asked) {
+  ++state_.asked;
+  if (std::ranges::count(state_.late, asked.route.value) > 0) {
+    state_.held.emplace(asked.id, asked.route);
+  } else {
+    answer(asked.id, asked.route);
+  }
+}
+
+void TestOwner::handle(const Served& /*served*/) {
+  POOLKV_CHECK(state_.leases-- > 0);
+}
+
+void TestOwner::handle(const Noted& noted) {
+  state_.notes.push_back(noted.note);
+  state_.last_note_from = noted.sender;
 }
 
 void TestOwner::on_unreachable(Incarnation peer) {

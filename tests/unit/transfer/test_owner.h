@@ -25,6 +25,7 @@ class TestOwner : private TransportEvents {
     std::vector<Incarnation> unreachable;
     size_t asked = 0;
     size_t leases = 0;
+    size_t longest_run = 0;  // Of events.
   };
 
   explicit TestOwner(const TcpOptions& options = {}, protocol::FleetId fleet = {},
@@ -56,13 +57,14 @@ class TestOwner : private TransportEvents {
   State state();
 
  private:
-  void on_pulled(PullId id, PullResult result, PullTimes times) override;
-  void on_asked(ServeId id, const Route& route) override;
-  void on_served(ServeId id) override;
-  void on_note(Incarnation sender, ByteSpan note) override;
+  void on_events(std::span<const Event> events) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override {}
 
+  void handle(const Pulled& pulled);
+  void handle(const Asked& asked);
+  void handle(const Served& served);
+  void handle(const Noted& noted);
   void locked(const std::function<void()>& action);
   void answer(ServeId id, const Route& route);
   Extent allocate(uint32_t size);
