@@ -47,14 +47,14 @@ class Answer:
     seconds_to_first_token: float
 
 
-def block_keys(prompt: list[int]) -> list[bytes]:
-    """Each key covers all the tokens up to its block's end. The last token is always computed."""
+def block_names(prompt: list[int]) -> list[bytes]:
+    """Each name covers all the tokens up to its block's end. The last token is always computed."""
     chain = hashlib.sha256(CONFIG.to_json_string().encode())
-    keys = []
+    names = []
     for end in range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS):
         chain.update(repr(prompt[end - BLOCK_TOKENS : end]).encode())
-        keys.append(chain.digest())
-    return keys
+        names.append(chain.digest())
+    return names
 
 
 def restore(store: poolkv.Client, keys: list[bytes]) -> DynamicCache:
@@ -102,7 +102,7 @@ def serve(socket: str, prompt: list[int]) -> Answer:
 
     with poolkv.connect(socket) as store:
         start = time.perf_counter()
-        keys = block_keys(prompt)
+        keys = store.chain_keys(block_names(prompt))
         cache = restore(store, keys)
         restored_tokens = cache.get_seq_length()
         tokens = [next_token(model, prompt[restored_tokens:], cache)]

@@ -13,15 +13,16 @@ import poolkv
 
 writer_socket, reader_socket = sys.argv[1:]
 prompt = uuid.uuid4()
-keys = [f"{prompt}/{index}" for index in range(5)]
+names = [f"{prompt}/{index}" for index in range(5)]
 blocks = np.random.default_rng().random((4, 256 * 1024), dtype=np.float32)
 
 with poolkv.connect(writer_socket) as store:
-    for error in store.save(keys[:4], blocks):
+    for error in store.save(store.chain_keys(names[:4]), blocks):
         if error:
             raise error
 
 with poolkv.connect(reader_socket) as store:
+    keys = store.chain_keys(names)
     views = store.restore(keys)
     # These arrays are the pool's own memory.
     restored = [np.frombuffer(view, np.float32) for view in views]

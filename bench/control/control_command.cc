@@ -33,9 +33,11 @@ class ControlCommand final : public Command {
     flags.add("--chain-keys", &mean_chains_,
               "Mean lengths of chains, each for an equal part of the keys; a fifth is missing");
     flags.add("--share", &share_,
-              "The part of each request's keys to send; 0.2 is what one master of five gets");
+              "The part of each request's keys to send; 0.2 is what one master of five gets of "
+              "plain keys");
     flags.add("--through-pool", &through_pool_,
               "The part of the restores that ask for grants, as for views and hot values");
+    flags.add("--plain-keys", &plain_keys_, "Use the blocks' names as keys, and not `chain_keys`");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
@@ -80,6 +82,7 @@ class ControlCommand final : public Command {
     }
     Report report;
     report.set("measures", std::string("the control plane only"));
+    report.set("tagged_keys", !plain_keys_);
     const Result<> done = conduct(report);
     enter(Phase::kOver);
     threads.clear();
@@ -140,7 +143,7 @@ class ControlCommand final : public Command {
           .owners = part(owners_),
           .keys = part(keys_),
           .loads = loads_,
-          .mix = RequestMix(mean_chains_, share_, through_pool_),
+          .mix = RequestMix({mean_chains_, share_, through_pool_, plain_keys_}, part(keys_)),
           .restarting = part(restarting_),
           .keep_pools = keep_pools_,
           .lost = part(lost_),
@@ -379,6 +382,9 @@ class ControlCommand final : public Command {
   std::vector<double> mean_chains_{24, 155};  // Those of traces of chat, and of coding agents.
   double share_ = 1;
   double through_pool_ = 0.1;
+  // Gains nothing. Off, since a chain then asks every master. Turn it on to measure programs that
+  // do not call `chain_keys`. See journal/tags.md.
+  bool plain_keys_ = false;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);

@@ -5,14 +5,9 @@
 namespace poolkv::bench::control {
 namespace {
 
-constexpr uint64_t kNeverPut = uint64_t{1} << 62;
+constexpr size_t kEndedInARow = 8;
 
 }  // namespace
-
-Digest KeyLedger::digest(uint64_t key) const {
-  const uint64_t high = scramble(salt_ + key);
-  return {high, scramble(high ^ salt_)};
-}
 
 uint32_t KeyLedger::checksum(const Digest& key, WriteId value) {
   return static_cast<uint32_t>(scramble(key.low + scramble(value.sequence) + raw(value.writer)));
@@ -35,10 +30,11 @@ void KeyLedger::prefetch(uint64_t key) const {
   }
 }
 
-uint64_t KeyLedger::add() {
-  entries_.push_back({.state = State::kChanging});
-  ++counts_[static_cast<size_t>(State::kChanging)];
-  return end() - 1;
+NumberedKey KeyLedger::add(const Digest& digest) {
+  digests_.push_back(digest);
+  entries_.emplace_back();
+  ++counts_[static_cast<size_t>(State::kAbsent)];
+  return {end() - 1, digest};
 }
 
 void KeyLedger::set(uint64_t key, const Entry& entry) {
@@ -50,6 +46,7 @@ void KeyLedger::set(uint64_t key, const Entry& entry) {
   while (next_victim_ > first_ + entries_.size() / 32 &&
          (entries_[0].state == State::kAbsent || entries_[0].state == State::kDoubtful)) {
     entries_.pop_front();
+    digests_.pop_front();
     ++first_;
   }
 }
@@ -60,27 +57,18 @@ void KeyLedger::set(uint64_t key, State state) {
   set(key, entry);
 }
 
-void KeyLedger::draw_saved(std::span<uint64_t> keys, Random& random) const {
-  for (uint64_t& key : keys) {
-    prefetch(key = draw(random));
-  }
-  for (uint64_t& key : keys) {
-    while (count(State::kSaved) > 0 && entries_[key - first_].state != State::kSaved) {
-      key = draw(random);
-    }
-  }
-}
-
-uint64_t KeyLedger::draw_absent(Random& random) const {
-  const uint64_t old = first_ + random.below(entries_.size() / 8 + 1);
-  return old < next_victim_ && entry(old).state == State::kAbsent
-             ? old
-             : kNeverPut + random.below(kNeverPut);
-}
-
-uint64_t KeyLedger::draw(Random& random) const {
+std::optional<uint64_t> KeyLedger::draw_saved(Random& random) const {
   const uint64_t key = first_ + random.below(entries_.size());
-  return random.fraction() < 0.75 ? std::max(first_, key - key % 10) : key;
+  return entry(key).state == State::kSaved ? std::optional(key) : std::nullopt;
+}
+
+std::vector<NumberedKey> KeyLedger::draw_ended(Random& random) const {
+  std::vector<NumberedKey> keys;
+  for (uint64_t key = first_ + random.below(next_victim_ - first_ + 1);
+       keys.size() < kEndedInARow && is_past(key) && entry(key).state == State::kAbsent; ++key) {
+    keys.push_back({key, digest(key)});
+  }
+  return keys;
 }
 
 std::optional<uint64_t> KeyLedger::take_oldest() {

@@ -10,6 +10,11 @@
 
 namespace poolkv::bench::control {
 
+struct NumberedKey {
+  uint64_t number = 0;
+  Digest digest;
+};
+
 // What the masters must say of each of one pod's keys. Keys are numbered, and none is used twice.
 class KeyLedger {
  public:
@@ -26,9 +31,7 @@ class KeyLedger {
     State state = State::kAbsent;
   };
 
-  explicit KeyLedger(uint64_t salt) : salt_(salt) {}
-
-  Digest digest(uint64_t key) const;
+  Digest digest(uint64_t key) const { return digests_[key - first_]; }
   // A value's checksum ties it to its key and its put, so that any answer can be checked.
   static uint32_t checksum(const Digest& key, WriteId value);
 
@@ -37,15 +40,16 @@ class KeyLedger {
   uint64_t count(State state) const { return counts_[static_cast<size_t>(state)]; }
   Entry entry(uint64_t key) const;
   void prefetch(uint64_t key) const;
+  // Whether its turn to be evicted has come.
+  bool is_past(uint64_t key) const { return key < next_victim_; }
 
-  uint64_t add();  // As kChanging.
+  NumberedKey add(const Digest& digest);  // As kAbsent.
   void set(uint64_t key, const Entry& entry);
   void set(uint64_t key, State state);
 
-  // A tenth of the keys gets three quarters of the reads.
-  void draw_saved(std::span<uint64_t> keys, Random& random) const;
-  // Mostly one that was never put, and sometimes one whose value has ended.
-  uint64_t draw_absent(Random& random) const;
+  std::optional<uint64_t> draw_saved(Random& random) const;
+  // A few keys in a row that have been evicted, or none.
+  std::vector<NumberedKey> draw_ended(Random& random) const;
   // The saved key that is next in line for eviction.
   std::optional<uint64_t> take_oldest();
 
@@ -53,9 +57,7 @@ class KeyLedger {
   bool is_gone(Incarnation owner) const { return gone_.contains(owner); }
 
  private:
-  uint64_t draw(Random& random) const;
-
-  uint64_t salt_;
+  std::deque<Digest> digests_;
   std::deque<Entry> entries_;
   uint64_t first_ = 0;
   std::array<uint64_t, 4> counts_{};

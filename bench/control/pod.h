@@ -35,6 +35,7 @@ class Pod {
  private:
   struct Save {
     Incarnation owner{};
+    uint64_t next_key = 0;
     size_t blocks_left = 0;
     Time next_commit;
   };
@@ -42,6 +43,8 @@ class Pod {
   void start_owner(size_t index);
   SyntheticOwner* draw_owner();
   size_t unanswered() const;
+  uint64_t next_unsaved(const SyntheticOwner& owner);
+  void put_next_unsaved(SyntheticOwner& owner, Time due, bool is_burst);
 
   Step& step_for(Cue cue);
   void enter(Cue cue);
@@ -67,8 +70,9 @@ class Pod {
   std::vector<std::unique_ptr<SyntheticOwner>> owners_;
   absl::flat_hash_map<Incarnation, SyntheticOwner*> registered_;
 
-  std::deque<Save> saves_;          // In the order of their next commits.
-  std::deque<uint64_t> unevicted_;  // They are due, and no holder has them yet.
+  std::deque<Save> saves_;           // In the order of their next commits.
+  std::deque<uint64_t> unevicted_;   // They are due, and no holder has them yet.
+  std::deque<NumberedKey> unsaved_;  // For the fill and the burst, which look nothing up.
   Cue cue_;
   std::atomic<int> finished_ = 0;
   Time next_request_;

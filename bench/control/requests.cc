@@ -1,7 +1,12 @@
 #include "bench/control/requests.h"
 
+#include <poolkv/types.h>
+
 #include <algorithm>
 #include <cmath>
+
+#include "base/system.h"
+#include "base/tags.h"
 
 namespace poolkv::bench::control {
 namespace {
@@ -9,6 +14,16 @@ namespace {
 constexpr double kGetsPerHostSecond = 2000;
 constexpr double kPutsPerHostSecond = 500;
 constexpr double kKeysPerHostSecond = kGetsPerHostSecond + kPutsPerHostSecond;
+// Of a chain's keys. It is also the chance that a turn is its conversation's last.
+constexpr double kNewShare = kPutsPerHostSecond / kKeysPerHostSecond;
+// Of the live keys. With more, many conversations would be evicted before they end.
+constexpr double kShareInOpenConversations = 0.2;
+// Such a request checks that evicted keys stay so.
+constexpr double kChanceOfEndedKeys = 1.0 / 16;
+
+double rate_of(double mean_chain, size_t kinds) {
+  return kKeysPerHostSecond / static_cast<double>(kinds) / mean_chain;
+}
 
 // From 0 up.
 uint64_t draw_geometric(double mean, Random& random) {
@@ -17,40 +32,65 @@ uint64_t draw_geometric(double mean, Random& random) {
 
 }  // namespace
 
-RequestMix::RequestMix(std::vector<double> mean_chains, double share, double through_pool)
-    : mean_chains_(std::move(mean_chains)), share_(share), through_pool_(through_pool) {
-  for (const double mean : mean_chains_) {
-    per_host_second_ += rate_of(mean);
+RequestMix::RequestMix(const Options& options, uint64_t live_keys)
+    : options_(options), salt_(entropy()) {
+  const size_t kinds = options.mean_chains.size();
+  for (const double mean : options.mean_chains) {
+    per_host_second_ += rate_of(mean, kinds);
+    const double keys_in_each = mean * options.share;
+    const double count = kShareInOpenConversations * static_cast<double>(live_keys) / keys_in_each;
+    kinds_.push_back({.mean_chain = mean});
+    kinds_.back().open.resize(1 + static_cast<size_t>(count) / kinds);
   }
 }
 
-std::unique_ptr<Request> RequestMix::draw(const KeyLedger& ledger, Random& random) const {
-  auto mean = mean_chains_.begin();
+std::unique_ptr<Request> RequestMix::draw(KeyLedger& ledger, const protocol::Settings& fleet,
+                                          Random& random) {
+  auto kind = kinds_.begin();
   for (double lot = random.fraction() * per_host_second_;
-       (lot -= rate_of(*mean)) > 0 && mean + 1 != mean_chains_.end();) {
-    ++mean;
+       (lot -= rate_of(kind->mean_chain, kinds_.size())) > 0 && kind + 1 != kinds_.end();) {
+    ++kind;
   }
-  const double mean_missing = *mean * kPutsPerHostSecond / kKeysPerHostSecond;
+  std::vector<NumberedKey>& chain = kind->open[random.below(kind->open.size())];
+  if (!chain.empty() && (random.fraction() < kNewShare || ledger.is_past(chain[0].number))) {
+    chain = std::vector<NumberedKey>();
+  }
   auto request = std::make_unique<Request>();
-  request->takes_grants = random.fraction() < through_pool_;
-  request->saved = draw_share_of(draw_geometric(*mean - mean_missing, random), random);
-  const uint64_t missing = draw_share_of(1 + draw_geometric(mean_missing - 1, random), random);
-  request->keys.resize(request->saved + missing);
-  ledger.draw_saved(std::span(request->keys).first(request->saved), random);
-  std::ranges::generate(std::span(request->keys).last(missing),
-                        [&] { return ledger.draw_absent(random); });
+  request->takes_grants = random.fraction() < options_.through_pool;
+  request->earlier = chain.size();
+  request->added =
+      draw_share_of(1 + draw_geometric(kind->mean_chain * kNewShare - 1, random), random);
+  while (chain.size() < request->earlier + request->added) {
+    chain.push_back(ledger.add(digest_after(chain, ledger.end(), fleet)));
+  }
+  request->keys = chain;
+  if (random.fraction() < kChanceOfEndedKeys * options_.share) {
+    std::ranges::copy(ledger.draw_ended(random), std::back_inserter(request->keys));
+  }
   return request;
 }
 
-double RequestMix::rate_of(double mean_chain) const {
-  return kKeysPerHostSecond / static_cast<double>(mean_chains_.size()) / mean_chain;
+// What a client makes of the name of the chain's next block.
+Digest RequestMix::digest_after(std::span<const NumberedKey> chain, uint64_t number,
+                                const protocol::Settings& fleet) const {
+  using Name = std::array<uint64_t, 2>;
+  const auto as_key = [](const Name& name) {
+    return Key(reinterpret_cast<const char*>(name.data()), sizeof(name));
+  };
+  const Name name{salt_, number};
+  if (options_.plain_keys) {
+    return digest_of(as_key(name), fleet.secret);
+  }
+  const size_t index = tag_index(chain.size());
+  const Name tag{salt_, index < chain.size() ? chain[index].number : number};
+  return digest_of(tagged_key(as_key(name), as_key(tag), fleet.secret, fleet.shards), fleet.secret);
 }
 
-// Keys fall on shards independently, so the masters still get most requests, each with fewer keys.
+// Plain keys fall on shards independently, so each master gets most requests, with fewer keys.
 uint64_t RequestMix::draw_share_of(uint64_t keys, Random& random) const {
   uint64_t kept = 0;
   for (uint64_t key = 0; key < keys; ++key) {
-    kept += random.fraction() < share_ ? 1 : 0;
+    kept += random.fraction() < options_.share ? 1 : 0;
   }
   return kept;
 }

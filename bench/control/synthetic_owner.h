@@ -53,6 +53,7 @@ class SyntheticOwner : private net::LinkEvents {
   ~SyntheticOwner() override;
 
   Incarnation incarnation() const { return state_.self; }
+  const protocol::Settings& settings() const { return state_.settings; }
   bool is_ready() const;
   size_t unanswered() const {
     return keys_under_way() + writing_.size() + evictions_.size() + shards_to_claim_ + unreclaimed_;
@@ -60,7 +61,7 @@ class SyntheticOwner : private net::LinkEvents {
   bool holds(const Digest& key, WriteId value);
 
   // The keys of the request's round. It comes back through `Commons::answered`.
-  void look_up(std::span<const uint64_t> keys, std::unique_ptr<Request> request, Time due);
+  void look_up(std::span<const NumberedKey> keys, std::unique_ptr<Request> request, Time due);
   // For the final check, which is no use of the key and is never refused.
   void inspect(uint64_t key);
   bool would_write(uint64_t key);
@@ -131,9 +132,9 @@ class SyntheticOwner : private net::LinkEvents {
   void on_serving(GroupId shard);
 
   size_t keys_under_way() const { return lookups_.size() + probes_.keys_awaited(); }
-  void probe(std::span<const uint64_t> keys, const std::shared_ptr<Chain>& chain);
+  void probe(std::span<const NumberedKey> keys, const std::shared_ptr<Chain>& chain);
   void begin_wait(const Digest& digest, Asked asked);
-  void ask(uint64_t key, bool wants_grant, const std::shared_ptr<Chain>& chain);
+  void ask(const NumberedKey& key, bool wants_grant, const std::shared_ptr<Chain>& chain);
   CopyList& copies_in(GroupId shard) { return commons_.copies[{state_.self, shard}]; }
   owner::AuditPlan::Hooks audit_hooks();
   bool audit(GroupId shard, WriteId value);

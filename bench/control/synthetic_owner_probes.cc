@@ -7,12 +7,12 @@ using Sent = owner::ChainProbes::Sent;
 
 class SyntheticOwner::Prober final : public owner::ChainProbes::Asker {
  public:
-  Prober(SyntheticOwner& owner, std::span<const uint64_t> keys, std::shared_ptr<Chain> chain)
+  Prober(SyntheticOwner& owner, std::span<const NumberedKey> keys, std::shared_ptr<Chain> chain)
       : owner_(owner), chain_(std::move(chain)) {
     digests_.reserve(keys.size());
     keys_.reserve(keys.size());
-    for (const uint64_t key : keys) {
-      digests_.push_back(owner.ledger_.digest(key));
+    for (const auto& [key, digest] : keys) {
+      digests_.push_back(digest);
       keys_.emplace_back(key, owner.ledger_.entry(key));
     }
   }
@@ -29,7 +29,7 @@ class SyntheticOwner::Prober final : public owner::ChainProbes::Asker {
       ++owner_.commons_.step->stops_at_ending;
       owner_.count_answer(digest, *chain_, /*is_refused=*/false);
     } else if (!is_answer && !sent.is_late) {
-      owner_.ask(key, /*wants_grant=*/false, chain_);
+      owner_.ask({key, digest}, /*wants_grant=*/false, chain_);
     } else if (!is_answer && late != nullptr) {
       late->forget_sending();
       owner_.send_lookup(digest, *late);
@@ -76,7 +76,7 @@ class SyntheticOwner::Prober final : public owner::ChainProbes::Asker {
   std::vector<std::pair<uint64_t, KeyLedger::Entry>> keys_;
 };
 
-void SyntheticOwner::probe(std::span<const uint64_t> keys, const std::shared_ptr<Chain>& chain) {
+void SyntheticOwner::probe(std::span<const NumberedKey> keys, const std::shared_ptr<Chain>& chain) {
   quorum_.count_first_attempts(keys.size());
   const auto prober = std::make_shared<Prober>(*this, keys, chain);
   probes_.ask(prober->digests(), prober);

@@ -159,7 +159,8 @@ void SyntheticOwner::check(const Digest& digest, uint64_t key, const KeyLedger::
   const WriteId id = value != nullptr ? value->id : WriteId{};
   bool is_right = value == nullptr || value->checksum == KeyLedger::checksum(digest, id);
   const KeyLedger::Entry now = ledger_.entry(key);
-  if (then.state == State::kAbsent ||
+  const bool has_been_put = now.state != State::kAbsent || then.value != now.value;
+  if ((then.state == State::kAbsent && (then.value != WriteId{} || !has_been_put)) ||
       (then.state == State::kSaved && now.state == State::kSaved && then.value == now.value)) {
     ++commons_.tally.checked_answers;
     is_right = is_right && id == (then.state == State::kSaved ? then.value : WriteId{});
@@ -203,8 +204,8 @@ void SyntheticOwner::on_busy(const Digest& digest) {
 
 void SyntheticOwner::on_evicted(WriteId value, State state) {
   if (const auto entry = evictions_.extract(value)) {
-    ledger_.set(entry.mapped().key, state);
     record(kEviction, is_affected(ledger_.digest(entry.mapped().key)), entry.mapped().due);
+    ledger_.set(entry.mapped().key, state);
   }
 }
 

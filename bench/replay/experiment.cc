@@ -142,6 +142,7 @@ void Experiment::declare(Flags& flags) {
   flags.add("--faults", &faults, "More faults, as in '10 pause owner 2,15 resume owner'");
   flags.add_choice("--lookups", &lookups, {"never", "with-faults", "always"},
                    "When each restore on poolkv begins with a match, as an engine's does");
+  flags.add("--plain-keys", &plain_keys, "Use the blocks' names as keys, and not `chain_keys`");
   flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
   flags.add("--workers", &workers, "Processes on each host. 0: as the trace has them, or 4");
   flags.add("--busy-hosts", &busy_hosts, "Run every request on this many of the hosts. 0: on all");
@@ -192,6 +193,10 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   Store& store = **opened;
   const StoreShape shape = store.shape();
   Result<Trace> trace = make_trace(*this, shape, load);
+  const bool has_tags = !plain_keys && !is_peer(store_name);
+  if (trace && has_tags) {
+    trace->tag_chains();
+  }
   std::optional<double> fleets_ideal_hits;
   if (trace && seat.is_taken()) {
     fleets_ideal_hits =
@@ -224,6 +229,7 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   report.set("workload", workload.empty() ? fs::path(trace_path).filename().string() : workload);
   report.set("load", load);
   report.set("seed", seed);
+  report.set("tagged_keys", has_tags);
   report.set("masters", shape.masters);
   report.set("hosts", shape.hosts);
   report.set("workers_per_host", layout.workers);

@@ -25,6 +25,9 @@ struct Experiment {
   uint64_t seed = 1;
   std::vector<std::string> faults;
   std::string lookups = "with-faults";
+  // Spares the workers a quarter of a microsecond for each key. Off, since a chain then asks every
+  // master. Turn it on to measure programs that do not call `chain_keys`. See journal/tags.md.
+  bool plain_keys = false;
   uint32_t workers = 0;
   uint32_t busy_hosts = 0;
   uint32_t threads = 4;

@@ -33,6 +33,7 @@ Ledger::Ledger(const Trace& trace)
     : run_(trace.shared_run.value_or(entropy())),
       is_shared_(trace.shared_run.has_value()),
       largest_sizes_(trace.largest_sizes()),
+      tags_(trace.tags),
       writes_(most_writes(trace) + 1),
       histories_(trace.keys) {}
 

@@ -33,6 +33,7 @@ class Ledger {
 
   // Unlike that of any other run.
   std::string name_of(KeyNumber key) const;
+  KeyNumber tag_of(KeyNumber key) const { return tags_.empty() ? kNoTag : tags_[key]; }
   size_t largest_size(KeyNumber key) const { return largest_sizes_[key]; }
 
   // Call these before the write is sent and after its answer has come.
@@ -77,6 +78,7 @@ class Ledger {
   // Other machines' writes are not known here. So each key has one value, whoever puts it.
   bool is_shared_;
   std::vector<uint32_t> largest_sizes_;
+  std::vector<KeyNumber> tags_;
   SharedArray<std::atomic<WriteNumber>> last_write_{1};
   SharedArray<Write> writes_;
   SharedArray<History> histories_;

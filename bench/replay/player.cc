@@ -1,6 +1,7 @@
 #include "bench/replay/player.h"
 
 #include <algorithm>
+#include <map>
 
 #include "bench/common/payload.h"
 
@@ -20,15 +21,42 @@ void count(Verdict verdict, Outcome& outcome) {
   outcome.lost += verdict == Verdict::kLost ? 1 : 0;
 }
 
+// Makes keys of those of `names` that have tags. False if there is no answer.
+bool add_tags(std::span<const Block> blocks, std::span<std::string> names, const Ledger& ledger,
+              Session& session) {
+  std::map<KeyNumber, std::string> names_of_tags;
+  std::vector<size_t> indexes;
+  std::vector<Key> untagged;
+  std::vector<Key> tags;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (const KeyNumber tag = ledger.tag_of(blocks[index].key); tag != kNoTag) {
+      std::string& name = names_of_tags[tag];
+      if (name.empty()) {
+        name = ledger.name_of(tag);
+      }
+      indexes.push_back(index);
+      untagged.push_back(names[index]);
+      tags.push_back(name);
+    }
+  }
+  auto keys = tags.empty() ? std::vector<std::string>() : session.tagged_keys(untagged, tags);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    names[indexes[index]] = std::move(keys[index]);
+  }
+  return keys.size() == tags.size();
+}
+
 }  // namespace
 
-Player::Batch::Batch(std::span<const Block> blocks, const Ledger& ledger) {
+Player::Batch::Batch(std::span<const Block> blocks, const Ledger& ledger, Session& session) {
   for (const Block& block : blocks) {
     names.push_back(ledger.name_of(block.key));
     sizes.push_back(block.size);
     largest_sizes.push_back(ledger.largest_size(block.key));
   }
-  keys.assign(names.begin(), names.end());
+  if (add_tags(blocks, names, ledger, session)) {
+    keys.assign(names.begin(), names.end());
+  }
 }
 
 bool Player::play(const Cue& cue) {
@@ -54,7 +82,11 @@ bool Player::look_up(const Cue& cue, const Batch& batch) {
 
 bool Player::read(const Cue& cue) {
   const auto& [request, due, outcome] = cue;
-  const Batch batch(request.blocks, ledger_);
+  const Batch batch(request.blocks, ledger_, session_);
+  if (!batch.has_keys()) {
+    outcome.read = outcome.verified = cue.waited();
+    return false;
+  }
   std::vector<Ledger::Before> before;
   for (const Block& block : request.blocks) {
     before.push_back(ledger_.begin_read(block.key));
@@ -88,7 +120,12 @@ bool Player::read(const Cue& cue) {
 }
 
 bool Player::put(std::span<const Block> blocks, PutOptions options, Outcome& outcome) {
-  const Batch batch(blocks, ledger_);
+  const Batch batch(blocks, ledger_, session_);
+  if (!batch.has_keys()) {
+    outcome.puts += blocks.size();
+    outcome.refused_puts += blocks.size();
+    return true;
+  }
   const auto numbers = begin_writes(blocks, kind_of(options));
   const std::vector<Written> results =
       session_.write(batch.keys, batch.sizes, options, [&](size_t index, MutableByteSpan buffer) {
@@ -105,7 +142,10 @@ bool Player::put(std::span<const Block> blocks, PutOptions options, Outcome& out
 }
 
 bool Player::erase(std::span<const Block> blocks) {
-  const Batch batch(blocks, ledger_);
+  const Batch batch(blocks, ledger_, session_);
+  if (!batch.has_keys()) {
+    return true;  // As if refused.
+  }
   const auto numbers = begin_writes(blocks, Ledger::Kind::kDelete);
   const std::vector<Written> results = session_.erase(batch.keys);
   for (size_t index = 0; index < blocks.size(); ++index) {

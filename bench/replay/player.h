@@ -28,7 +28,10 @@ class Player {
  private:
   // The blocks of a request, as a session takes them.
   struct Batch {
-    Batch(std::span<const Block> blocks, const Ledger& ledger);
+    Batch(std::span<const Block> blocks, const Ledger& ledger, Session& session);
+
+    // Not if the store could not be reached to tag them.
+    bool has_keys() const { return keys.size() == names.size(); }
 
     std::vector<std::string> names;
     std::vector<Key> keys;

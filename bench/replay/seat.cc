@@ -45,7 +45,7 @@ Result<std::unique_ptr<Store>> Seat::attach(const StoreOptions& fleet) const {
 }
 
 Result<Trace> Seat::own_part(const Trace& whole) const {
-  Trace part{.keys = whole.keys, .shared_run = scramble(start_at)};
+  Trace part{.keys = whole.keys, .tags = whole.tags, .shared_run = scramble(start_at)};
   for (const Request& request : whole.requests) {
     if (request.op != Op::kRestore || !whole.faults.empty()) {
       return Error{ErrorCode::kInvalidArgument, "a seat can play only restores, and no faults"};

@@ -54,6 +54,10 @@ class Session {
   virtual std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
                                      const Filler& fill) = 0;
   virtual std::vector<Written> erase(Keys keys) = 0;
+  // Empty if there is no answer.
+  virtual std::vector<std::string> tagged_keys(Keys names, Keys /*tags*/) {
+    return {names.begin(), names.end()};
+  }
 };
 
 // What a worker will ask of its session.

@@ -1,5 +1,7 @@
 #include "bench/workload/trace.h"
 
+#include <poolkv/types.h>
+
 #include <algorithm>
 
 namespace poolkv::bench {
@@ -46,6 +48,16 @@ std::vector<uint32_t> Trace::largest_sizes() const {
     }
   }
   return sizes;
+}
+
+void Trace::tag_chains() {
+  tags.assign(keys, kNoTag);
+  for (const Request& request : requests) {
+    for (size_t index = 0; request.op == Op::kRestore && index < request.blocks.size(); ++index) {
+      KeyNumber& tag = tags[request.blocks[index].key];
+      tag = tag == kNoTag ? request.blocks[tag_index(index)].key : tag;
+    }
+  }
 }
 
 void Trace::speed_up(double factor) {

@@ -11,6 +11,7 @@
 namespace poolkv::bench {
 
 using KeyNumber = uint32_t;  // Keys are numbered from 0, and get new names in every run.
+inline constexpr KeyNumber kNoTag = UINT32_MAX;  // For a key that is in no chain.
 
 struct Block {
   KeyNumber key = 0;
@@ -82,6 +83,8 @@ struct Trace {
   std::vector<Request> requests;
   std::vector<Fault> faults;
   uint32_t keys = 0;
+  // For each key, the one whose name is its tag. Empty if the keys are plain.
+  std::vector<KeyNumber> tags;
   // Set if other machines play other parts of it. They agree on names and bytes through this.
   std::optional<uint64_t> shared_run;
   std::optional<Period> burst;
@@ -95,6 +98,8 @@ struct Trace {
   // For each key, the largest value that it is ever given.
   std::vector<uint32_t> largest_sizes() const;
 
+  // As `Client::chain_keys` would, by the first restore that names each key.
+  void tag_chains();
   void speed_up(double factor);
   void shrink_blocks(uint32_t divisor);
   void cut_at(Duration end);

@@ -32,7 +32,9 @@ int main(int argc, char** argv) {
   const std::string prompt = std::to_string(std::random_device()());
   const std::vector<std::string> names = {prompt + "/0", prompt + "/1", prompt + "/2",
                                           prompt + "/3", prompt + "/4"};
-  const std::vector<poolkv::Key> keys(names.begin(), names.end());
+  const std::vector<std::string> chain =
+      or_exit(writer.chain_keys(std::vector<poolkv::Key>(names.begin(), names.end())));
+  const std::vector<poolkv::Key> keys(chain.begin(), chain.end());
 
   for (size_t i = 0; i < 4; ++i) {
     poolkv::Slot slot = or_exit(writer.reserve(keys[i], kBlockBytes));

@@ -44,6 +44,15 @@ class POOLKV_API Client {
   // Deletes every value of this namespace, pinned ones too, each at some moment of the call.
   Result<> clear(Timeout timeout = kDefaultTimeout);
 
+  // The keys to use for a chain, given the names of its blocks from the first on. Runs of them lie
+  // in one shard, so a call asks few masters. They are plain keys, each a name with an ending, and
+  // the same for all clients of this fleet and namespace. It takes no message.
+  Result<std::vector<std::string>> chain_keys(Keys names, Timeout timeout = kDefaultTimeout);
+  // The same with a tag for each name, for part of a chain or for several keys to a block. Keys
+  // with one tag lie in one shard, so give no tag to more than some hundreds. See `tag_index`.
+  Result<std::vector<std::string>> tagged_keys(Keys names, Keys tags,
+                                               Timeout timeout = kDefaultTimeout);
+
   // The length of the longest saved prefix. Moves no bytes. Unless it is exact, it gives as much
   // as it has found in time.
   Result<size_t> match(Keys keys, Timeout timeout = kDefaultTimeout, LookupOptions options = {});

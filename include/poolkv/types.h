@@ -2,6 +2,7 @@
 
 #include <poolkv/result.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <map>
@@ -26,7 +27,17 @@ using Gather = std::vector<ByteSpan>;
 using Scatter = std::vector<MutableByteSpan>;
 
 inline constexpr size_t kMaxKeyBytes = 1024;
+inline constexpr size_t kMaxNameBytes = 1000;  // For a key that is to be tagged.
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(5);
+
+// Which block of a chain gives its name as the tag of block `index`. Longer runs would ask fewer
+// masters, but put more of what follows a common prompt in one shard. See journal/tags.md.
+constexpr size_t tag_index(size_t index) {
+  if (index >= 64) {
+    return index - index % 64;
+  }
+  return index >= 16 ? 16 : std::min<size_t>(index, 1);
+}
 
 struct ConnectOptions {
   // Each namespace has keys of its own. The name is up to 255 printable ASCII characters, and the

@@ -41,6 +41,11 @@ class Call {
   Loans loans_;
 };
 
+// They become bytes, where other strings are text.
+struct MadeKeys {
+  Result<std::vector<std::string>> keys;
+};
+
 // The client's results as Python objects. An error becomes an exception, which is not yet raised.
 struct ToPython {
   template <class T>
@@ -50,6 +55,17 @@ struct ToPython {
 
   nb::object operator()(std::monostate) const { return nb::none(); }
   nb::object operator()(View view) const { return nb::cast(PyView(std::move(view))); }
+
+  nb::object operator()(const MadeKeys& made) const {
+    if (!made.keys) {
+      return to_exception(made.keys.error());
+    }
+    nb::list list;
+    for (const std::string& key : *made.keys) {
+      list.append(nb::bytes(key.data(), key.size()));
+    }
+    return list;
+  }
 
   template <class T>
   nb::object operator()(std::optional<T> value) const {

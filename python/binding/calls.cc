@@ -143,6 +143,19 @@ nb::object limits(Calls& self, Seconds seconds) {
                    [](Client& client, Timeout timeout) { return client.limits(timeout); });
 }
 
+nb::object chain_keys(Calls& self, nb::handle names, Seconds seconds) {
+  return self.call(to_timeout(seconds), [list = KeyList(names)](Client& client, Timeout timeout) {
+    return MadeKeys{client.chain_keys(list.keys(), timeout)};
+  });
+}
+
+nb::object tagged_keys(Calls& self, nb::handle names, nb::handle tags, Seconds seconds) {
+  auto work = [names = KeyList(names), tags = KeyList(tags)](Client& client, Timeout timeout) {
+    return MadeKeys{client.tagged_keys(names.keys(), tags.keys(), timeout)};
+  };
+  return self.call(to_timeout(seconds), std::move(work));
+}
+
 void bind_single_keys(nb::class_<Calls>& calls) {
   // PutOptions in poolkv/types.h explains `pin` and `if_absent`, here and below.
   calls.def("put", &put, "key"_a, "data"_a, "pin"_a = false, "if_absent"_a = false,
@@ -175,6 +188,12 @@ then have ended before it is committed or aborted.)");
 }
 
 void bind_chains(nb::class_<Calls>& calls) {
+  calls.def("chain_keys", &chain_keys, "names"_a, timeout_argument(),
+            R"(The keys to use for a chain, given the names of its blocks from the first on.
+
+Runs of them lie in one shard, so a call asks few masters. It takes no message.)");
+  calls.def("tagged_keys", &tagged_keys, "names"_a, "tags"_a, timeout_argument(),
+            "As `chain_keys`, with a tag for each name. Keys with one tag lie in one shard.");
   calls.def("match", &looking_up<&Client::match>, "keys"_a, timeout_argument(), "exact"_a = true,
             R"(The length of the longest saved prefix of `keys`. Moves no bytes.
 
@@ -256,6 +275,8 @@ void bind_calls(nb::module_& module) {
   calls.def("close", &Calls::close,
             "Views and slots stay valid. A Queue interrupts its calls, and waits for them.");
   bind_context_manager(calls, &Calls::close);
+  module.def("tag_index", &tag_index, "index"_a,
+             "Which block of a chain gives its name as the tag of block `index`.");
 }
 
 }  // namespace poolkv::python

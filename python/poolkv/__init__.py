@@ -21,6 +21,7 @@ from poolkv._core import (
     View,
     __version__,
     connect,
+    tag_index,
 )
 from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry, SystemFailure
 
@@ -41,4 +42,5 @@ __all__ = [
     "View",
     "__version__",
     "connect",
+    "tag_index",
 ]

@@ -1,4 +1,4 @@
-set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc threads.cc
+set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc tagging.cc threads.cc
             attach/attachment.cc attach/channel.cc attach/connection.cc attach/handshake.cc
             attach/loan_inbox.cc attach/guarded_mapping.cc attach/slot_buffer.cc
             copy/copier.cc copy/copy_threads.cc copy/direct_read.cc

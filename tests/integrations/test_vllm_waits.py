@@ -192,6 +192,9 @@ class SlowStore:
     def monotonic(self):
         return self.now
 
+    def tagged_keys(self, names, _tags, _timeout):
+        return names
+
     def match(self, keys, timeout, exact):
         self.now += min(1, timeout)
         if timeout < 1:

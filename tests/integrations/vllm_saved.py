@@ -16,7 +16,8 @@ def _note_and_start(mover, values):
 
 
 def _note_and_save(cache, names, blocks, deadline):
-    for name, key, block in zip(names, cache._keys(names), blocks, strict=True):
+    keys = cache._keys(cache._client or cache._connect(deadline), names, deadline.left())
+    for name, key, block in zip(names, keys, blocks, strict=True):
         _saved.append((_started.index(name), key.hex(), sum(piece.nbytes for piece in block)))
     return _save(cache, names, blocks, deadline)
 

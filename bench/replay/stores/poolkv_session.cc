@@ -30,6 +30,11 @@ class PoolkvSession : public Session {
   PoolkvSession(Client client, size_t budget_bytes)
       : client_(std::move(client)), window_bytes_(budget_bytes / 2) {}
 
+  std::vector<std::string> tagged_keys(Keys names, Keys tags) override {
+    Result<std::vector<std::string>> keys = client_.tagged_keys(names, tags, kRequestTimeout);
+    return keys ? *std::move(keys) : std::vector<std::string>();
+  }
+
   std::optional<size_t> look_up(Keys keys) override {
     const Result<size_t> length = client_.match(keys, kRequestTimeout, {.exact = false});
     return length ? std::optional(*length) : std::nullopt;

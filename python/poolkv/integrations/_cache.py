@@ -24,6 +24,8 @@ Block = Sequence[memoryview]  # Its pieces, in the engine's own memory.
 LOOKUP_KEYS = 4096
 """In one call, which then takes a small part of any sensible `lookup_timeout`."""
 
+TAG_BYTES = 8
+
 # Engines ask for one request at a time, and each would wait out its whole deadline. So a call that
 # gets no answer makes these kinds miss for a while. What failed to load must still be saved again.
 _RESTING_AFTER = {
@@ -34,7 +36,6 @@ _RESTING_AFTER = {
 _REST_SECONDS = 1.0
 # No save begins that would stand in line for more than this share of its timeout.
 _LINE_SHARE = 0.25
-_MAX_KEY_BYTES = 1024
 _PLAIN_NAMESPACE = re.compile("[ -~]{0,255}")
 # How often a process that was denied its namespace asks again. Its server's others may be in it.
 _MOVE_EVERY_SECONDS = 5.0
@@ -99,6 +100,8 @@ class BlockCache:
     The arguments are those of `CacheSettings`.
     """
 
+    _LONGEST = 1024  # A key with more bytes is hashed.
+
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         settings = CacheSettings(*args, **kwargs)
         self.lookup_timeout = settings.lookup_timeout
@@ -133,7 +136,7 @@ class BlockCache:
 
         def look_up(store: poolkv.Client) -> int:
             length, rest = 0, iter(names)
-            keys = self._keys(islice(rest, LOOKUP_KEYS))
+            keys = self._keys(store, islice(rest, LOOKUP_KEYS), deadline.left())
             while keys:
                 allowed = deadline.left()
                 try:
@@ -149,14 +152,16 @@ class BlockCache:
                 length += found
                 if found < len(keys) and not may_be_cut_short:
                     break
-                keys = keys[found:] or self._keys(islice(rest, LOOKUP_KEYS))
+                keys = keys[found:] or self._keys(store, islice(rest, LOOKUP_KEYS), deadline.left())
             return length
 
         return self._ask("lookup", look_up, deadline, 0)
 
     def contains(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def look_up(store: poolkv.Client) -> list[bool]:
-            found = store.contains_many(self._keys(names), deadline.left(), exact=False)
+            found = store.contains_many(
+                self._keys(store, names, deadline.left()), deadline.left(), exact=False
+            )
             if found and all(isinstance(each, poolkv.Error) for each in found):
                 raise poolkv.Retry(found[0])
             deadline.on_answer()
@@ -168,7 +173,7 @@ class BlockCache:
         """Whether this host's pool has each. Never waits."""
         with suppress(poolkv.Error):
             if client := self._client:
-                return client.contains_locally(self._keys(names), timeout=0)
+                return client.contains_locally(self._keys(client, names, 0), timeout=0)
         return [False] * len(names)
 
     def load(
@@ -177,7 +182,7 @@ class BlockCache:
         """Whether each block was filled. A value of another size is a miss."""
 
         def read(store: poolkv.Client) -> list[bool]:
-            keys = self._keys(names)
+            keys = self._keys(store, names, deadline.left())
             sizes: dict[int, object] = {}
             failure = None
             try:
@@ -216,14 +221,17 @@ class BlockCache:
         """It stands in line until its deadline, since a save that has begun is worth finishing."""
 
         def write(store: poolkv.Client) -> list[bool]:
+            keys = self._keys(store, names, deadline.left())
             left = deadline.left()
-            return self._succeeded(store.save(self._keys(names), blocks, left, patience=left))
+            return self._succeeded(store.save(keys, blocks, left, patience=left))
 
         return self._ask("write", write, deadline, [False] * len(names))
 
     def delete(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def write(store: poolkv.Client) -> list[bool]:
-            return self._succeeded(store.delete_many(self._keys(names), deadline.left()))
+            return self._succeeded(
+                store.delete_many(self._keys(store, names, deadline.left()), deadline.left())
+            )
 
         return self._ask("write", write, deadline, [False] * len(names))
 
@@ -265,9 +273,9 @@ class BlockCache:
         self._client = client
         return client
 
-    def _keys(self, names: Iterable[Name]) -> list[bytes]:
+    def _keys(self, store: poolkv.Client, names: Iterable[Name], timeout: float) -> list[bytes]:
         keys = [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
-        return [key if len(key) <= _MAX_KEY_BYTES else hashlib.sha256(key).digest() for key in keys]
+        return [key if len(key) <= self._LONGEST else hashlib.sha256(key).digest() for key in keys]
 
     def _ask(self, kind: str, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
         if deadline.left() == 0 or time.monotonic() < self._resting_until[kind]:
@@ -298,3 +306,14 @@ class BlockCache:
         if now - self._warned_at >= _REST_SECONDS:
             self._warned_at = now
             _log.warning("going on without poolkv: %s: %s", type(error).__name__, error)
+
+
+class TaggedCache(BlockCache):
+    """For an engine that knows each block's place in its chain. A name begins with its tag."""
+
+    _LONGEST = 1000
+
+    def _keys(self, store: poolkv.Client, names: Iterable[Name], timeout: float) -> list[bytes]:
+        names = [*names]
+        plain = super()._keys(store, [name[TAG_BYTES:] for name in names], timeout)
+        return store.tagged_keys(plain, [name[:TAG_BYTES] for name in names], timeout)

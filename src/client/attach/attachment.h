@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/tags.h"
 #include "client/attach/channel.h"
 #include "client/attach/closable_ref_count.h"
 #include "client/attach/handshake.h"
@@ -45,6 +46,9 @@ class alignas(64) Attachment {
   const Limits& limits() const { return limits_; }
   Duration save_wait() const { return annex_->save_wait_of(namespace_); }
   Digest digest(Key key) const { return digest_of(key, settings_.secret); }
+  std::string tagged_key(Key name, Key tag) const {
+    return poolkv::tagged_key(name, tag, settings_.secret, settings_.shards);
+  }
   uint64_t budget_left(uint64_t overdraft) const;
 
   // These need an AttachmentGuard.

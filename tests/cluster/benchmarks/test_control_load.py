@@ -103,7 +103,7 @@ def test_a_request_costs_what_a_real_owners_does(
     sent.update(probe=prompts.local_hits, read=prompts.local_hits)
 
     load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 4]
-    load += ["--through-pool", 1] * takes_views
+    load += ["--plain-keys"] + ["--through-pool", 1] * takes_views
     synthetic = control(tmp_path, *load)["step_1"]["per_request"]
     kinds = ["probe", "read", "put", "eviction", "call_frames"]
     real = {kind: sent[kind] / REQUESTS for kind in kinds}

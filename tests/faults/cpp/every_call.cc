@@ -225,6 +225,11 @@ void EveryCall::one_key() {
   const auto digest = client_.digest(key, timeout_);
   log_.expect(!place || !*place || !digest || (*place)->digest == *digest, "exact bytes",
               "`where` gave the placement of another key");
+  const std::array<Key, 1> name{key};
+  const auto of_chain = client_.chain_keys(name, timeout_);
+  const auto tagged = client_.tagged_keys(name, name, timeout_);
+  log_.expect(!of_chain || !tagged || *of_chain == *tagged, "exact bytes",
+              "one name and tag gave two keys");
   const auto limits = client_.limits(timeout_);
   log_.expect(!limits || limits->budget_bytes <= limits->pool_bytes, "errors",
               "the budget is larger than the pool");

@@ -89,6 +89,10 @@ class EveryCall(Resizer):
     def look_up(self):
         self.store.match(self.batch(), exact=self.chance(0.5))
         self.store.contains(self.batch(), exact=self.chance(0.5))
+        tags = [RACED[poolkv.tag_index(index)] for index in range(len(RACED))]
+        with contextlib.suppress(poolkv.Retry):
+            keys = self.store.client.chain_keys(RACED, timeout=2)
+            assert keys == self.store.client.tagged_keys(RACED, tags, timeout=2)
 
     def route(self):
         """What a prefetch has brought is judged by the reads that find it."""

@@ -52,9 +52,9 @@ def test_a_name_covers_the_experts_of_all_engines(cluster, store, tmp_path):
 
         # After a write with no call, the first engine's own weights still pass every check.
         assert run(second, 0, update=True) == (512, old)
-        assert store.match(keys_of(second, tokens), PATIENCE) == 2
+        assert store.match(keys_of(second, tokens, store), PATIENCE) == 2
         second.call("/collective_rpc", {"method": "negate_experts_of_second_engine_in_next_step"})
         with suppress(*HAS_STOPPED):
             second.complete(prompt("with no call", 600), 1, engine=0)
         wait_until(lambda: "outside a pause" in second.log(), "an engine stops", REQUEST_PATIENCE)
-        assert store.match(keys_of(second, prompt("with no call", 600)), PATIENCE) == 0
+        assert store.match(keys_of(second, prompt("with no call", 600), store), PATIENCE) == 0

@@ -69,7 +69,7 @@ def save(server, tokens):
     server.finish_saves_and_forget()
     keys = defaultdict(list)
     for key, _ in server.take_saved():
-        keys[tuple(key.rsplit(b"/", 3)[1:])].append(key)
+        keys[tuple(key.rpartition(b"#")[0].rsplit(b"/", 3)[1:])].append(key)
     return answer, keys
 
 

@@ -29,7 +29,7 @@ class Host:
 
     def wait_until_both_have(self, tokens: list[int], chunks: list[bool]) -> None:
         """The pool, and the router's picture of it."""
-        keys = keys_of(self.server, tokens, NAMESPACE)
+        keys = keys_of(self.server, tokens, self.store)
         blocks = [tokens[at * BLOCK_TOKENS :][:BLOCK_TOKENS] for at in range(2 * len(keys))]
 
         def agree() -> bool:
@@ -59,7 +59,7 @@ def host(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Host]:
 
 def test_a_subscribers_picture_follows_saves_loads_and_evictions(host: Host) -> None:
     tokens = prompt("shared", 1100)
-    keys = keys_of(host.server, tokens, NAMESPACE)
+    keys = keys_of(host.server, tokens, host.store)
     host.server.complete(tokens)
     host.wait_until_both_have(tokens, [True] * 4)
     wait_until(
@@ -88,7 +88,7 @@ def test_a_subscribers_picture_follows_saves_loads_and_evictions(host: Host) -> 
 def test_it_uses_no_old_block_after_a_clear_and_all_after_a_pause(host: Host) -> None:
     host.store.clear(PATIENCE)  # In full pools, each of these blocks could evict another.
     server, tokens = host.server, prompt("damaged", 1100)
-    keys = keys_of(server, tokens, NAMESPACE)
+    keys = keys_of(server, tokens, host.store)
     reference = server.complete(tokens)
     host.wait_until_both_have(tokens, [True] * 4)
     host.store.put(keys[1], read(host.store, keys[2]), timeout=PATIENCE)

@@ -50,7 +50,7 @@ def test_a_server_on_another_owner_has_the_prefix_and_gives_the_same_tokens(flee
 def test_one_wrong_block_would_be_noticed(fleet, store):
     tokens = prompt("damaged", 1100)
     fleet.save_on_first(tokens)
-    keys = keys_of(fleet.first, tokens)
+    keys = keys_of(fleet.first, tokens, store)
     store.put(keys[1], read(store, keys[2]), timeout=PATIENCE)
     answer = fleet.second.complete(tokens)
     assert answer.cached_tokens == 1024
@@ -60,7 +60,7 @@ def test_one_wrong_block_would_be_noticed(fleet, store):
 def test_a_block_that_fails_to_load_is_recomputed(fleet, store):
     tokens = prompt("truncated", 1100)
     fleet.save_on_first(tokens)
-    store.put(keys_of(fleet.first, tokens)[2], b"found, but too short", timeout=PATIENCE)
+    store.put(keys_of(fleet.first, tokens, store)[2], b"found, but too short", timeout=PATIENCE)
     fleet.check_second_hits(tokens, 1024)  # vLLM reports what the lookup found.
 
 

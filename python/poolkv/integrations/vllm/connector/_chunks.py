@@ -7,9 +7,13 @@ is one group's pages of one chunk. Chunks are counted from the start of the requ
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
+from poolkv import tag_index
+from poolkv.integrations._cache import TAG_BYTES
 from poolkv.integrations.vllm.connector._refusals import require
 from poolkv.integrations.vllm.connector._rules import Rule, Snapshot
 from poolkv.integrations.vllm.connector._shards import MAX_SHARD_BYTES
@@ -54,8 +58,12 @@ class Chunking:
         self.tokens = tokens
 
     @staticmethod
-    def name(prefix: bytes, chunk_hash: bytes, group: int) -> bytes:
-        return b"%b/%b/%d" % (prefix, chunk_hash, group)
+    def name(prefix: bytes, hash_of: Callable[[int], bytes], chunk: int, group: int) -> bytes:
+        tag = hash_of(tag_index(chunk))[:TAG_BYTES].ljust(TAG_BYTES)
+        return b"%b%b/%b/%d" % (tag, prefix, hash_of(chunk), group)
+
+    def name_in(self, request: Any, prefix: bytes, chunk: int, group: int) -> bytes:
+        return self.name(prefix, partial(self.hash, request), chunk, group)
 
     def hashed_chunks(self, request: Any) -> int:
         hashes = max(0, len(request.block_hashes) - self._hashes_ahead)

@@ -66,10 +66,11 @@ class PoolEvents:
 
     def _values_of(self, request: Any, prefix: bytes, weights: str | None) -> Iterator[Watched]:
         chunking = self._chunking
-        for chunk, chunk_hash in enumerate(chunking.hashes(request)):
+        hashes = chunking.hashes(request)
+        for chunk in range(len(hashes)):
             for index, group in enumerate(chunking.groups):
                 if pages := chunking.page_indices(index, chunk):
-                    name = chunking.name(prefix, chunk_hash, index)
+                    name = chunking.name(prefix, hashes.__getitem__, chunk, index)
                     keys = tuple(key_of(name, shard) for shard in group.shards)
                     yield Watched(keys, weights, partial(self._describe, request, index, pages))
 

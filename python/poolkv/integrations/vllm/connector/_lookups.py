@@ -120,7 +120,8 @@ class _Search:
         self._present.update((value, all(map(found.get, each))) for value, each in values.items())
 
     def _keys(self, chunk: int, group: int) -> list[bytes]:
-        name = self._chunking.name(self._question.prefix, self._question.hashes[chunk], group)
+        question = self._question
+        name = self._chunking.name(question.prefix, question.hashes.__getitem__, chunk, group)
         return [key_of(name, shard) for shard in self._chunking.groups[group].shards]
 
     def _keys_in_a_chunk(self, groups: list[int]) -> int:

@@ -14,7 +14,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
     KVConnectorStats,
 )
 
-from poolkv.integrations._cache import Block, BlockCache, Deadline, Name
+from poolkv.integrations._cache import Block, Deadline, Name, TaggedCache
 
 
 class Outcome(StrEnum):
@@ -83,7 +83,7 @@ class Recorder:
         return Stats(data) if data else None
 
 
-class MeteredCache(BlockCache):
+class MeteredCache(TaggedCache):
     def __init__(self, recorder: Recorder, /, **settings: Any) -> None:
         super().__init__(**settings)
         self._recorder = recorder

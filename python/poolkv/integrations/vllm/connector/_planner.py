@@ -93,7 +93,7 @@ class SavePlanner:
         return saving
 
     def _name_to_save(self, saving: _Saving, chunk: int, group: int) -> bytes:
-        name = self._chunking.name(saving.prefix, self._chunking.hash(saving.request, chunk), group)
+        name = self._chunking.name_in(saving.request, saving.prefix, chunk, group)
         if saving.awaited is not None:
             saving.awaited.append(name)
         return name

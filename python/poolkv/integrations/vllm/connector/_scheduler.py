@@ -305,7 +305,7 @@ class SchedulerSide:
             for group, wanted in enumerate(unfilled):
                 pages = [wanted.pop(index, None) for index in chunking.page_indices(group, chunk)]
                 if any(page is not None for page in pages):
-                    name = chunking.name(self._prefix(), chunking.hash(request, chunk), group)
+                    name = chunking.name_in(request, self._prefix(), chunk, group)
                     values.append(Value(name, group, pages))
         assert not any(unfilled), "vLLM would take pages as loaded that no value covers"
         return values
