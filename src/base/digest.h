@@ -50,4 +50,8 @@ constexpr GroupId shard_of(const Digest& digest, uint16_t shards) {
   return static_cast<GroupId>(1 + (((digest.high >> 32) * shards) >> 32));
 }
 
+constexpr Digest first_digest_of(GroupId shard, uint16_t shards) {
+  return {(((uint64_t{raw(shard)} - 1) << 32) + shards - 1) / shards << 32, 0};
+}
+
 }  // namespace poolkv

@@ -103,6 +103,16 @@ enum class Safeguard {
   kOutlastOldIndex,      // The successor changes no room while the old index may give hits,
   kOutlastOldTransfers,  // while a receiver may believe what is sent from it,
   kKeepOldReservations,  // or while a former worker may write to it.
+  // An owner's disk.
+  kCheckLoads,         // Bytes from it count only if they match their row's hash.
+  kRevokeOnDisk,       // A revocation ends the copy there too,
+  kClearDiskRows,      // and the row of a copy that has ended is cleared.
+  kVoidDiskGrants,     // A loaded copy has a grant only if the disk's has one in this epoch.
+  kAbandonOverdue,     // A load that is given up no longer writes to the pool.
+  kHoldBusyPages,      // Pages are not used again while the drive may touch them.
+  kDropOnlyWritten,    // A saved copy leaves memory without a commit only once it is on the disk,
+  kEvictDiskByCommit,  // and the disk only while it is in memory.
+  kScrubDisk,          // Every copy there is checked now and then.
   // Clears.
   kFreshClear,              // A clear counts only one that the root has committed after it began,
   kAwaitEveryShard,         // and is acknowledged only once it holds in every shard.

@@ -12,6 +12,7 @@
 #include "base/format.h"
 #include "base/ids.h"
 #include "consensus/recovery/commit_history.h"
+#include "protocol/disk.h"
 #include "protocol/quotas.h"
 #include "protocol/reclaim.h"
 #include "protocol/reuse.h"
@@ -145,6 +146,7 @@ struct OwnerReport {
   HintSince<Format::k11, uint64_t> reclaimed_copies;
   HintSince<Format::k11, uint64_t> unreclaimed_copies;  // Inherited, and yet to be decided.
   HintSince<Format::k11, bool> awaits_order;            // To reclaim its disk.
+  HintSince<Format::k11, DiskReport> disk;
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large

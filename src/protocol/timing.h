@@ -24,6 +24,11 @@ inline constexpr Duration kTouchInterval = 20ms;
 // News of a read may be this long on its way, as it waits for other messages to ride with.
 inline constexpr Duration kTouchUnderWay = 100ms;
 
+// Whether a holder that has heard of no read for so long would be surprised by one.
+constexpr bool is_cold(Duration unused_for) {
+  return unused_for > 2 * kTouchUnderWay;
+}
+
 // An owner that has not reported for this long is silent, and is routed around.
 inline constexpr Duration kSilentAfter = 1500ms;
 

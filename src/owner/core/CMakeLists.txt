@@ -7,6 +7,17 @@ add_library(poolkv_owner_core STATIC
   copies/evictor.cc
   copies/inheritance.cc
   copies/kept_line.cc
+  copies/tiered_copies.cc
+  disk/admission.cc
+  disk/disk_copies.cc
+  disk/disk_evictor.cc
+  disk/disk_operations.cc
+  disk/disk_scrubber.cc
+  disk/disk_tier.cc
+  disk/loader.cc
+  disk/page_allocator.cc
+  disk/pin_keeper.cc
+  disk/write_behind.cc
   integrity/audit_plan.cc
   integrity/revalidator.cc
   integrity/lost_copy_reports.cc
@@ -37,6 +48,7 @@ add_library(poolkv_owner_core STATIC
   read/recent_keys.cc
   read/sender.cc
   reclaim/claims.cc
+  reclaim/disk_opener.cc
   reclaim/reclaimer.cc
   reclaim/restart.cc
   repair/graceful_stop.cc

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "owner/core/copies/copy_table.h"
+#include "owner/core/disk/drive.h"
 #include "owner/space/space.h"
 #include "pool/shared_index_writer.h"
 #include "protocol/control.h"
@@ -70,6 +71,8 @@ struct Environment {
   std::vector<WorkerId> former_workers;  // Each may write the pool until Owner::on_worker_gone.
   Time former_hits_end;                  // When the predecessor's index gives no more.
   Time former_transfers_end;             // When no receiver believes its bytes any more.
+
+  Drive* drive = nullptr;  // Null without a disk.
 };
 
 }  // namespace poolkv::owner

@@ -7,6 +7,7 @@
 #include "owner/core/read/prefetches.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
+#include "owner/core/reclaim/disk_opener.h"
 #include "owner/core/reclaim/reclaimer.h"
 #include "owner/core/reclaim/restart.h"
 #include "owner/core/repair/graceful_stop.h"
@@ -46,6 +47,9 @@ class Owner {
   void on_moved(const Move& move, Time now);
   // With the indexes of the checks that failed.
   void on_checked(const std::vector<size_t>& mismatches, Time now);
+  // Empty if the disk cannot be used.
+  void on_disk_opened(std::optional<DiskContents> contents, Time now);
+  void on_disk_done(const DiskCompletion& completion, Time now);
 
   // Does what events have made possible, runs timers, and sends. Call it after each event or batch
   // of events, and again at the time that it returns.
@@ -68,6 +72,8 @@ class Owner {
 
   void set_least_hedge_delay(Duration delay) { links_.hedge_policy().set_least_delay(delay); }
   void set_scrub_rate(uint64_t bytes_per_second) { scrubber_.set_rate(bytes_per_second); }
+  // Zero is no limit.
+  void set_disk_write_limit(uint64_t bytes_per_second) { disk_.set_write_limit(bytes_per_second); }
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
   // Whether it has a serving lease on every shard, and each has at some time since had all its
   // copies. So whatever its predecessor held is reclaimed or repaired, and the next owner may stop.
@@ -88,6 +94,7 @@ class Owner {
   void follow_namespaces(const protocol::FleetUpdate& update);
   void on_saved(const protocol::Record& record);
   void on_revoked(GroupId shard, WriteId value);
+  void on_touched(const Digest& key);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
   void on_probe(const protocol::Probe& probe);
@@ -111,12 +118,14 @@ class Owner {
   ShardWrites writes_{context_, links_};
   LostCopyReports lost_copy_reports_{context_, copies_, lookups_, writes_};
   Scrubber scrubber_{context_, copies_, lost_copy_reports_};
-  Verifier verifier_{context_, fleet_, copies_, lost_copy_reports_, scrubber_};
+  DiskTier disk_{context_, links_, copies_, allocations_, lost_copy_reports_, scrubber_};
+  DiskOpener disk_opener_{context_, disk_};
+  Verifier verifier_{context_, fleet_, copies_, lost_copy_reports_, scrubber_, disk_.loader()};
   GracefulStop graceful_stop_{context_, fleet_, copies_, verifier_};
   Reclaimer reclaimer_{context_, links_, fleet_, copies_, scrubber_, inheritance_.take_kept()};
   Restart restart_{context_, fleet_};
-  Fetcher fetcher_{context_, fleet_, copies_, allocations_};
-  Sender sender_{context_, copies_, lookups_, lost_copy_reports_};
+  Fetcher fetcher_{context_, fleet_, copies_, allocations_, disk_.loader()};
+  Sender sender_{context_, copies_, lookups_, lost_copy_reports_, disk_.loader()};
   Lender lender_{context_, fleet_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, revalidator_};
   Prefetches prefetches_{context_, copies_, lookups_, fetcher_};
@@ -129,9 +138,17 @@ class Owner {
   Deletes deletes_{context_, writes_};
   NamespaceRequests namespace_requests_{context_, links_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
-  Repairs repairs_{context_,           links_,   fleet_,    copies_,
-                   fetcher_,           writes_,  replicas_, revalidator_,
-                   lost_copy_reports_, scrubber_};
+  Repairs repairs_{context_,
+                   links_,
+                   fleet_,
+                   copies_,
+                   fetcher_,
+                   writes_,
+                   replicas_,
+                   revalidator_,
+                   lost_copy_reports_,
+                   scrubber_,
+                   disk_.write_behind()};
 
   Ticker periodic_tasks_{25ms};
   Ticker renewals_{protocol::kRenewalInterval};

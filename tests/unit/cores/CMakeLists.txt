@@ -1,11 +1,11 @@
-add_library(poolkv_rig STATIC rig.cc)
+add_library(poolkv_rig STATIC memory_drive.cc rig.cc)
 target_include_directories(poolkv_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
-  cores_test.cc
+  cores_test.cc disk_tier_test.cc page_allocator_test.cc
   credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
@@ -54,6 +54,11 @@ if(POOLKV_SABOTAGE)
                     InheritanceTest.*Receiver* InheritanceTest.*Reservation*)
   list(APPEND safeguards void-cleared-grants suspend-hits)
   list(APPEND tests ClearsTest.NothingIsServed* ClearsTest.NothingIsServed*)
+  list(APPEND safeguards check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
+                         hold-busy-pages evict-disk-by-commit scrub-disk drop-only-written)
+  list(APPEND tests DiskTier.WrongBytes* DiskTier.AHintOfAnOverwritten* DiskTier.TheRows*
+                    DiskTier.AHintOfAValueWhoseEnd* DiskTier.AnOverdueLoad* DiskTier.ThePagesOf*
+                    DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

@@ -39,7 +39,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
         core({std::to_string(host), std::to_string(host), "address", kPoolBytes},
              secret_of(host + 100 * rig.ended_.size()), owner::FleetSelector({"m0"}),
              {*this, *this, *this, table_in(rig.tables_.at(host)), remnants.workers,
-              remnants.hits_end, remnants.transfers_end},
+              remnants.hits_end, remnants.transfers_end,
+              rig.drives_.empty() ? nullptr : &rig.drive(host)},
              host) {
     core.set_pool_kept(!rig.tables_[host].empty());
   }
@@ -148,6 +149,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void serve(transfer::ServeId id, Extent from) override {
     check_in_pool(from);
+    ++rig.serves_;
     if (!serving_workers.contains(id)) {
       later([this, id] { core.on_served(id, rig.now_); });
     }
@@ -281,7 +283,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig(size_t owners, Duration age, bool has_keepers)
+Rig::Rig(size_t owners, Duration age, bool has_keepers, uint64_t disk_bytes)
     : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
@@ -293,6 +295,7 @@ Rig::Rig(size_t owners, Duration age, bool has_keepers)
   nodes_.resize(owners);
   const uint64_t table_bytes = owner::CopyTable::bytes_for(pool::slot_limit(kPoolBytes));
   tables_.assign(owners, Bytes(has_keepers ? table_bytes : 0));
+  drives_.assign(disk_bytes > 0 ? owners : 0, MemoryDrive(disk_bytes));
   for (size_t host = 0; host < owners; ++host) {
     start(host);
   }
@@ -324,6 +327,9 @@ void Rig::restart(size_t host, const Remnants& remnants) {
     old.take_back({old.lent_links.begin()->first});
   }
   frontend().on_link_down(old.link);
+  if (!drives_.empty()) {
+    drive(host).detach();
+  }
   ended_.push_back(std::move(nodes_[host]));
   start(host, remnants);
   // A daemon lets no worker or peer in before then.
@@ -421,7 +427,15 @@ void Rig::settle() {
       node->receive();
       node->core.poll(now_);
     }
-  } while (!under_way_.empty());
+  } while (run_drives() || !under_way_.empty());
+}
+
+bool Rig::run_drives() {
+  bool has_worked = false;
+  for (size_t host = 0; host < drives_.size(); ++host) {
+    has_worked |= drive(host).work_for(owner(host), now_);
+  }
+  return has_worked;
 }
 
 void Rig::ask(size_t host, const transfer::Route& route) {

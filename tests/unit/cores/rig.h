@@ -7,6 +7,7 @@
 #include "master/core/master.h"
 #include "newest_format.h"
 #include "owner/core/owner.h"
+#include "unit/cores/memory_drive.h"
 
 namespace poolkv {
 
@@ -30,7 +31,8 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   };
 
   // It returns once it has served a first value. Its shards have been led for `age` at the start.
-  explicit Rig(size_t owners = kOwners, Duration age = 2s, bool has_keepers = false);
+  explicit Rig(size_t owners = kOwners, Duration age = 2s, bool has_keepers = false,
+               uint64_t disk_bytes = 0);
   ~Rig() override;
 
   Time now() const { return now_; }
@@ -42,6 +44,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
   owner::Owner& owner(size_t host);  // Its link to the master is LinkId{host + 1}.
   transfer::Transport& transport(size_t host);
+  MemoryDrive& drive(size_t host) { return drives_.at(host); }
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
   std::set<SlotId>& leases(size_t host);   // What they say that the workers hold.
 
@@ -64,6 +67,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void restart(size_t host, const Remnants& remnants);
   std::vector<owner::CopyTable::Entry> rows(size_t host) const;
   uint64_t pulls() const { return pulls_.size(); }
+  uint64_t serves() const { return serves_; }  // The asks that were not declined.
   const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // A link stays lent, and its holder keeps the pieces, until the core takes it back.
@@ -90,6 +94,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
 
   void start(size_t host, const Remnants& remnants = {});
   void settle();
+  bool run_drives();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
   void wake_writer(size_t writer) override {
@@ -146,6 +151,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   uint32_t reach_ = 0;
   bool holds_next_pull_ = false;
   std::vector<transfer::Pull> pulls_;
+  uint64_t serves_ = 0;
   std::vector<protocol::Loan> loans_;
   size_t spare_links_ = SIZE_MAX;
   std::optional<transfer::PullResult> next_failure_;
@@ -153,7 +159,8 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;
   LogIndex last_index_{1};
-  std::vector<Bytes> tables_;  // Empty ones without keepers.
+  std::vector<Bytes> tables_;        // Empty ones without keepers.
+  std::vector<MemoryDrive> drives_;  // None without disks.
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Node>> ended_;  // What is under way may still name them.
 };

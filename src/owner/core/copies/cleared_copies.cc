@@ -9,6 +9,7 @@ namespace {
 // A step rides with the periodic tasks, and should delay under one read in a hundred.
 constexpr size_t kSlotsSearchedPerStep = 2048;
 constexpr size_t kCopiesEndedPerStep = 64;
+constexpr size_t kDiskRowsSearchedPerStep = 512;
 
 }  // namespace
 
@@ -22,7 +23,9 @@ void Copies::on_cleared(GroupId shard, const protocol::Cleared& cleared) {
     }
     generations.begin(begun);
     unsearched_[shard] = in_shard(shard).size();
+    unsearched_disk_rows_ = disk_rows_at_clear_ = disk_.by_row().size();
     if (begun.begins_half_round()) {
+      end_cleared_on_disk(SIZE_MAX);
       make_room_from_cleared(UINT64_MAX);
     } else if (enforced(Safeguard::kSuspendHits)) {
       stop_hits(shard, id);
@@ -54,7 +57,25 @@ bool Copies::is_cleared(const Copy& copy) const {
          generations_[raw(copy.listed_in)].is_over(*copy.generation);
 }
 
+bool Copies::is_cleared(const DiskCopy& copy) const {
+  return !generations_.empty() &&
+         generations_[raw(context_.shard_of(copy.row.value.key))].is_over(copy.row.generation);
+}
+
+// An earlier run's rows are left to the answers to their claims, since their generations may be
+// later than any that this run has yet been told of.
+void Copies::end_cleared_on_disk(size_t most_rows) {
+  for (; unsearched_disk_rows_ > 0 && most_rows > 0; --unsearched_disk_rows_, --most_rows) {
+    next_disk_row_ = (next_disk_row_ > 0 ? next_disk_row_ : disk_rows_at_clear_) - 1;
+    DiskCopy& copy = disk_.at(static_cast<DiskRowId>(next_disk_row_));
+    if ((copy.is_saved() || copy.stage == DiskStage::kWriting) && is_cleared(copy)) {
+      disk_.end(copy);
+    }
+  }
+}
+
 void Copies::end_some_cleared() {
+  end_cleared_on_disk(kDiskRowsSearchedPerStep);
   size_t ended = 0;
   for (size_t slots = 0;
        has_cleared() && slots < kSlotsSearchedPerStep && ended < kCopiesEndedPerStep; ++slots) {

@@ -133,13 +133,21 @@ Hold Copies::granted(const Digest& key) {
 }
 
 bool Copies::has_current_grant(const Copy& copy) const {
-  return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key)) &&
+  return is_current(copy.grant, copy.value.key) &&
          (!is_cleared(copy) || !enforced(Safeguard::kVoidClearedGrants));
 }
 
 bool Copies::has_current_record(const Copy& copy, Time since) const {
+  return has_current_grant(copy) && has_lease_since(copy.value.key, since);
+}
+
+bool Copies::is_current(Epoch grant, const Digest& key) const {
+  return grant != Epoch{} && grant == links_.epoch(context_.shard_of(key));
+}
+
+bool Copies::has_lease_since(const Digest& key, Time since) const {
   const Time until = std::max(context_.now, since + protocol::kServingLease);
-  return has_current_grant(copy) && links_.has_lease(context_.shard_of(copy.value.key), until);
+  return links_.has_lease(context_.shard_of(key), until);
 }
 
 bool Copies::allocate(Copy& copy) {
@@ -198,7 +206,8 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
   }
   copy.pinned = record.pinned;
   if (protocol::names(record.holders, context_.self) && copy.whole) {
-    if (std::exchange(copy.role, Role::kSaved) != Role::kSaved) {
+    const bool is_cache_of_disk = copy.role == Role::kCached && is_on_disk(copy.value.id);
+    if (!is_cache_of_disk && std::exchange(copy.role, Role::kSaved) != Role::kSaved) {
       save(copy, record);
     }
   } else if (copy.role == Role::kSaved) {
@@ -222,7 +231,7 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
 void Copies::save(Copy& copy, const protocol::Record& record) {
   Origin origin{.is_own = copy.value.id.writer == context_.self,
                 .is_pinned = record.pinned,
-                .is_new = copy.position.has_value(),
+                .is_new = copy.position && !is_on_disk(copy.value.id),
                 .space = namespace_of(*record.generation)};
   // A copy that is made by repair is no new use of its key.
   if (const auto position = std::exchange(copy.position, std::nullopt)) {
@@ -232,6 +241,8 @@ void Copies::save(Copy& copy, const protocol::Record& record) {
   copy.block_state = record.pinned ? BlockState::kPinned : BlockState::kSaved;
   space_.save(copy.slot, origin, context_.now, std::exchange(copy.kept, {}).value_or(Age{}));
   context_.table.set_age(copy.slot, space_.policy().age(copy.slot));
+  using enum DiskCandidate::Occasion;
+  offer_to_disk(copy, origin.last_use == protocol::LastUse::kUnknown ? kNewKey : kReused);
 }
 
 void Copies::end(Copy& copy) {
@@ -254,6 +265,12 @@ bool Copies::relocate(Copy& copy, Extent to) {
 // If the record here does not name the asker, it may be this owner that has missed a move. It could
 // then go too, on the word of a former holder that has missed it as well.
 bool Copies::vouch_for(WriteId value, Incarnation asker) {
+  if (is_on_disk(value) && !is_saved_in_memory(value)) {
+    DiskCopy& on_disk = *disk_.find(value);
+    const bool is_held = !on_disk.is_saved() || protocol::names(on_disk.holders, asker);
+    on_disk.is_vouched_for |= is_held;
+    return is_held;
+  }
   const Hold copy = find(value);
   if (!copy || !copy->whole || is_given_up(*copy)) {
     return false;
@@ -269,7 +286,9 @@ void Copies::note_read(Copy& copy, bool tell_holders) {
     space_.touch(copy.slot, context_.now);
     if (copy.block_state == BlockState::kSaved) {
       context_.table.set_age(copy.slot, space_.policy().age(copy.slot));
+      offer_to_disk(copy, DiskCandidate::Occasion::kReused);
     }
+    note_use_on_disk(copy.value.id);
   }
   if (tell_holders && context_.now >= copy.quiet_until && has_current_grant(copy)) {
     copy.quiet_until = context_.now + space_.touch_interval();

@@ -8,6 +8,8 @@
 
 #include "owner/core/context.h"
 #include "owner/core/copies/copy.h"
+#include "owner/core/disk/admission.h"
+#include "owner/core/disk/disk_copies.h"
 #include "owner/core/masters/master_links.h"
 
 namespace poolkv::owner {
@@ -60,7 +62,7 @@ class Copies : private BlockUsage {
   // Whether this owner holds the value together with `asker`, which may then count on that.
   bool vouch_for(WriteId value, Incarnation asker);
   // How many of those it has ceased to hold, though their values may live on.
-  uint64_t withdrawals() const { return withdrawals_; }
+  uint64_t withdrawals() const { return withdrawals_ + disk_.withdrawals(); }
 
   // Counts a read for eviction. With `tell_holders`, on the value's other holders too.
   void note_read(Copy& copy, bool tell_holders);
@@ -72,6 +74,30 @@ class Copies : private BlockUsage {
   void on_cleared(GroupId shard, const protocol::Cleared& cleared);
   bool has_cleared() const { return !unsearched_.empty(); }
   void end_some_cleared();
+
+  // ---- With the disk.
+  DiskCopies& disk() { return disk_; }
+  const DiskCopies& disk() const { return disk_; }
+  // Whether a record may name this owner for the value, wherever that lies.
+  bool holds(WriteId value) const;
+  bool is_on_disk(WriteId value) const;
+  bool is_saved_in_memory(WriteId value) const;
+  bool is_only_in_memory(WriteId value) const;  // It is saved there to stay, and has no disk row.
+  bool has_current_grant(const DiskCopy& copy) const;
+  bool has_current_record(const DiskCopy& copy, Time since) const;
+  // For each record that a leader sends, before `apply_record`.
+  void apply_record_on_disk(const protocol::Record& record, bool granted);
+  // The value has ended for good.
+  void end_everywhere(WriteId value);
+  // Ends a saved copy, if the disk can stand for it.
+  [[nodiscard]] bool leave_to_disk(Copy& copy);
+  // Its bytes have come from the disk, and are right.
+  void on_loaded(Copy& copy);
+  // Counts a use for the disk's eviction, and keeps the value in memory if it is there as a cache.
+  void note_use_on_disk(WriteId value);
+  Age age_of(const Copy& copy);  // Of a saved one.
+  // Those that were saved or read since the last call.
+  std::vector<DiskCandidate> take_disk_candidates() { return std::exchange(disk_candidates_, {}); }
 
   // Frees what nobody needs any more.
   void sweep();
@@ -89,10 +115,16 @@ class Copies : private BlockUsage {
   Hold add();
   void stop_hits(GroupId shard, protocol::NamespaceId id);
   bool is_cleared(const Copy& copy) const;
+  bool is_cleared(const DiskCopy& copy) const;
+  void end_cleared_on_disk(size_t most_rows);
   uint64_t end_next_if_cleared();  // Returns the room that it has given up.
   void end_search(GroupId shard);
   void make_room_from_cleared(uint64_t bytes);
   void save(Copy& copy, const protocol::Record& record);
+  void save_again(Copy& copy, const DiskCopy& source);
+  void offer_to_disk(const Copy& copy, DiskCandidate::Occasion occasion);
+  bool is_current(Epoch grant, const Digest& key) const;
+  bool has_lease_since(const Digest& key, Time since) const;
   void write_row(const Copy& copy);
   void list_in(GroupId shard, Copy& copy);
   void unpublish(Copy& copy);
@@ -102,6 +134,8 @@ class Copies : private BlockUsage {
   Context& context_;
   MasterLinks& links_;
   Space space_;
+  DiskCopies disk_{context_};
+  std::vector<DiskCandidate> disk_candidates_;
 
   std::vector<Copy> copies_;  // By slot. It has room for all, so none ever moves.
   std::vector<SlotId> free_slots_;
@@ -113,6 +147,10 @@ class Copies : private BlockUsage {
   std::set<protocol::NamespaceId> suspended_;
   // So many of the first in a shard's list may be cleared. None ever moves to a later place.
   std::map<GroupId, size_t> unsearched_;
+  // The disk's rows are searched in a circle, so that clears in quick succession starve none.
+  size_t disk_rows_at_clear_ = 0;
+  size_t unsearched_disk_rows_ = 0;
+  size_t next_disk_row_ = 0;
 
   std::vector<SlotId> review_;
   std::vector<SlotId> leased_;

@@ -10,7 +10,7 @@
 namespace poolkv::owner {
 
 enum class Role : uint8_t {
-  kCached,
+  kCached,   // No record names it, or only for the copy on this owner's disk.
   kPending,  // A write that may name it is undecided.
   kSaved,    // The record names it.
 };
@@ -49,6 +49,7 @@ struct Copy {
   Time quiet_until;         // Its holders have recently been told of a read.
   bool is_awaited = false;  // It was prefetched, and no worker has read it since.
 
+  bool is_being_pulled = false;  // So no load may write to it.
   // Of its latest fetch: when it got its room, and how long it has waited for links since.
   Time fetch_had_room;
   Duration fetch_connecting{};
@@ -68,6 +69,11 @@ struct Copy {
   bool is_vouched_for = false;  // An owner that is stopping has been told that it is held here.
   bool in_use = false;          // False while the slot is free.
   bool in_review = false;
+
+  // As last heard.
+  protocol::Record record() const {
+    return {value, holders, pinned, generation.value_or(protocol::NamespaceGeneration{})};
+  }
 };
 
 // Keeps a copy from being freed, dropped or moved: the owner's own form of a read lease.

@@ -4,9 +4,9 @@
 
 namespace poolkv::owner {
 
-void Evictor::poll() {
+bool Evictor::poll() {
   if (copies_.has_cleared()) {
-    return;  // Their room goes first.
+    return false;  // Their room goes first.
   }
   Space& space = copies_.space();
   // Moves come first, since what they cannot give is left to evictions.
@@ -15,19 +15,19 @@ void Evictor::poll() {
     context_.counters.moved_bytes += move.from.size;
     context_.host.start_move(move);
   }
+  bool has_made_room = false;
   while (const std::optional<SlotId> victim = space.next_victim(context_.now)) {
     const Hold copy = copies_.at(*victim);
-    copy->evicting = true;
     copy->block_state = BlockState::kLeaving;
-    asked_.insert(copy->value.id);
-    ++context_.counters.evictions;
-    const GroupId shard = context_.shard_of(copy->value.key);
-    unhurried_[copy->value.id] = shard;
-    const bool is_cold =
-        context_.now - space.policy().last_used(*victim) > 2 * protocol::kTouchUnderWay;
-    links_.send_lazily(
-        shard, protocol::Evict{copy->value.key, copy->value.id,
-                               space.policy().pack_last_use(*victim), context_.self, is_cold});
+    if (copies_.leave_to_disk(*copy)) {
+      has_made_room = true;
+    } else {
+      ask_shard(*copy);
+    }
+  }
+  // Not sooner: Space stops naming victims only when enough room is on its way.
+  if (has_made_room) {
+    copies_.sweep();
   }
   if (space.is_pressed()) {
     std::set<GroupId> hurried;
@@ -37,6 +37,20 @@ void Evictor::poll() {
       }
     }
   }
+  return has_made_room;
+}
+
+void Evictor::ask_shard(Copy& victim) {
+  const EvictionPolicy& policy = copies_.space().policy();
+  const protocol::Value& value = victim.value;
+  victim.evicting = true;
+  asked_.insert(value.id);
+  ++context_.counters.evictions;
+  const GroupId shard = context_.shard_of(value.key);
+  unhurried_[value.id] = shard;
+  const bool is_cold = protocol::is_cold(context_.now - policy.last_used(victim.slot));
+  links_.send_lazily(shard, protocol::Evict{value.key, value.id, policy.pack_last_use(victim.slot),
+                                            context_.self, is_cold});
 }
 
 void Evictor::on_moved(const Move& move) {

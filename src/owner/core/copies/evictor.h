@@ -7,13 +7,15 @@
 
 namespace poolkv::owner {
 
-// Makes room ahead of need, as Space advises: asks shards to evict values, and moves blocks.
+// Makes room ahead of need, as Space advises: leaves values to the disk or asks shards to evict
+// them, and moves blocks.
 class Evictor {
  public:
   Evictor(Context& context, MasterLinks& links, Copies& copies)
       : context_(context), links_(links), copies_(copies) {}
 
-  void poll();
+  // Whether that has made room at once, by leaving values to the disk.
+  bool poll();
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
@@ -23,6 +25,8 @@ class Evictor {
   void on_cut_off(GroupId shard);
 
  private:
+  void ask_shard(Copy& victim);
+
   Context& context_;
   MasterLinks& links_;
   Copies& copies_;

@@ -16,11 +16,29 @@ void LostCopyReports::disown(const protocol::Value& value) {
                  [this, value](protocol::WriteOutcome /*outcome*/) { under_way_.erase(value.id); });
 }
 
+void LostCopyReports::on_damaged(DiskCopy& copy) {
+  if (copy.stage != DiskStage::kEnded) {
+    ++context_.counters.damaged_copies;
+    context_.host.on_bad_copy(copy.row.value, BadCopy::kDamaged);
+    give_up(copy);
+  }
+}
+
+// A claimed copy is disowned only when its claim has succeeded: the shard always says so then.
+void LostCopyReports::give_up(DiskCopy& copy) {
+  const protocol::Value value = copy.row.value;
+  if (copy.is_saved() && !copies_.is_saved_in_memory(value.id)) {
+    disown(value);
+  }
+  copies_.disk().withdraw(value.id);
+}
+
 void LostCopyReports::on_record(const protocol::Record& record) {
   if (!protocol::names(record.holders, context_.self)) {
     return;
   }
-  if (const Copy* copy = copies_.peek(record.value.id); copy == nullptr || !copy->whole) {
+  const Copy* copy = copies_.peek(record.value.id);
+  if ((copy == nullptr || !copy->whole) && !copies_.is_on_disk(record.value.id)) {
     disown(record.value);
   }
 }

@@ -10,11 +10,14 @@ namespace poolkv::owner {
 // Takes this owner off the records of values that it has no good copy of.
 class LostCopyReports {
  public:
-  LostCopyReports(Context& context, const Copies& copies, Lookups& lookups, ShardWrites& writes)
+  LostCopyReports(Context& context, Copies& copies, Lookups& lookups, ShardWrites& writes)
       : context_(context), copies_(copies), lookups_(lookups), writes_(writes) {}
 
   // The record has named this owner, whose copy is gone.
   void disown(const protocol::Value& value);
+  // Both end the copy on the disk, and disown the value unless it is in memory too.
+  void on_damaged(DiskCopy& copy);
+  void give_up(DiskCopy& copy);
   // A leader has just sent the record. If it names this owner, there must be a whole copy.
   void on_record(const protocol::Record& record);
   // A peer says that the key's record names this owner. The leader's answer goes to `on_record`.
@@ -24,7 +27,7 @@ class LostCopyReports {
 
  private:
   Context& context_;
-  const Copies& copies_;
+  Copies& copies_;
   Lookups& lookups_;
   ShardWrites& writes_;
   std::set<WriteId> under_way_;

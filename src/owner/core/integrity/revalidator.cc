@@ -17,9 +17,9 @@ AuditPlan::Kind kind_of(const Copy& copy) {
   return copy.role == Role::kSaved ? kSaved : copy.role == Role::kPending ? kUndecided : kCached;
 }
 
-protocol::Record record_of(const Copy& copy) {
-  return {copy.value, copy.holders, copy.pinned,
-          copy.generation.value_or(protocol::NamespaceGeneration{})};
+AuditPlan::Item item_of(const protocol::Record& record, AuditPlan::Kind kind, bool has_grant) {
+  return {record.value.id, kind, has_grant, protocol::bucket_of(record.value.key),
+          fingerprint_of(record)};
 }
 
 }  // namespace
@@ -38,8 +38,13 @@ std::vector<AuditPlan::Item> Revalidator::list(GroupId shard) const {
   std::vector<AuditPlan::Item> items;
   for (const SlotId slot : copies_.in_shard(shard)) {
     if (const Copy& copy = copies_.by_slot()[raw(slot)]; is_here_or_due(copy)) {
-      items.push_back({copy.value.id, kind_of(copy), copies_.has_current_grant(copy),
-                       protocol::bucket_of(copy.value.key), fingerprint_of(record_of(copy))});
+      items.push_back(item_of(copy.record(), kind_of(copy), copies_.has_current_grant(copy)));
+    }
+  }
+  for (const DiskCopy* copy : copies_.disk().saved_in(shard)) {
+    if (!copies_.is_saved_in_memory(copy->row.value.id)) {
+      items.push_back(
+          item_of(copy->record(), AuditPlan::Kind::kSaved, copies_.has_current_grant(*copy)));
     }
   }
   return items;
@@ -48,11 +53,18 @@ std::vector<AuditPlan::Item> Revalidator::list(GroupId shard) const {
 // The leader has told of every change to the record since its sums, as it does to any holder.
 void Revalidator::grant_again(GroupId /*shard*/, WriteId value) {
   if (const Hold copy = copies_.find(value); copy && copy->role == Role::kSaved) {
-    copies_.apply_record(*copy, record_of(*copy), /*granted=*/true);
+    copies_.apply_record(*copy, copy->record(), /*granted=*/true);
+  }
+  if (const DiskCopy* copy = copies_.disk().find(value)) {
+    copies_.apply_record_on_disk(copy->record(), /*granted=*/true);
   }
 }
 
 bool Revalidator::look_up(GroupId /*shard*/, WriteId value) {
+  if (const DiskCopy* copy = copies_.disk().find(value);
+      copy != nullptr && copy->is_saved() && !copies_.has_current_grant(*copy)) {
+    return ask(copy->row.value, /*was_committed=*/true);
+  }
   const Copy* copy = copies_.peek(value);
   return copy != nullptr && audit(*copy);
 }
@@ -68,21 +80,23 @@ void Revalidator::keep_as_cache(Copy& copy, Role former) {
 }
 
 bool Revalidator::audit(const Copy& copy) {
-  const GroupId shard = context_.shard_of(copy.value.key);
-  if (!is_here_or_due(copy) || copies_.has_current_grant(copy) || !links_.can_ask(shard)) {
+  // A pending copy's put may not have happened yet, so a lookup can confirm it but not refute it.
+  return is_here_or_due(copy) && !copies_.has_current_grant(copy) &&
+         ask(copy.value, /*was_committed=*/copy.role != Role::kPending);
+}
+
+bool Revalidator::ask(const protocol::Value& value, bool was_committed) {
+  const GroupId shard = context_.shard_of(value.key);
+  if (!links_.can_ask(shard)) {
     return false;
   }
-  // A pending copy's put may not have happened yet, so a lookup can confirm it but not refute it.
-  const bool was_committed = copy.role != Role::kPending;
-  lookups_.ask({.key = copy.value.key, .wants_grant = true}, Time::max(),
-               [this, shard, was_committed, id = copy.value.id](const Answer& answer) {
+  lookups_.ask({.key = value.key, .wants_grant = true}, Time::max(),
+               [this, shard, was_committed, id = value.id](const Answer& answer) {
+                 const bool is_current = answer.found && answer.found->record.value.id == id;
                  if (answer.is_refused) {
                    plan_.on_refused(shard, id);
-                   return;
-                 }
-                 const bool is_current = answer.found && answer.found->record.value.id == id;
-                 if (const Hold stale = was_committed && !is_current ? copies_.find(id) : Hold{}) {
-                   copies_.end(*stale);
+                 } else if (was_committed && !is_current) {
+                   copies_.end_everywhere(id);
                  }
                });
   return true;

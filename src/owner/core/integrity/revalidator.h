@@ -23,6 +23,7 @@ class Revalidator {
   std::vector<AuditPlan::Item> list(GroupId shard) const;
   void grant_again(GroupId shard, WriteId value);
   bool look_up(GroupId shard, WriteId value);
+  bool ask(const protocol::Value& value, bool was_committed);
 
   Context& context_;
   MasterLinks& links_;

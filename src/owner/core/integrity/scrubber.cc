@@ -175,7 +175,7 @@ void Scrubber::condemn(Copy& copy) {
   ++context_.counters.damaged_copies;
   context_.host.on_bad_copy(copy.value, BadCopy::kDamaged);
   // A pending copy is disowned only when its write has named it: the shard always says so then.
-  if (copy.role == Role::kSaved && !copy.ended) {
+  if (copy.role == Role::kSaved && !copy.ended && !copies_.is_on_disk(copy.value.id)) {
     lost_copy_reports_.disown(copy.value);
   }
   copies_.give_up_grant(copy);

@@ -24,6 +24,7 @@ class Scrubber {
 
   // In bytes a second, for the laps of the whole pool. Zero stops all routine checks.
   void set_rate(uint64_t rate) { rate_ = rate; }
+  uint64_t rate() const { return rate_; }
 
   // A worker here has just committed the value. If it was in place, a device may still write to it.
   void check_soon(WriteId value);

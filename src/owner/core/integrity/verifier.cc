@@ -44,18 +44,23 @@ void Verifier::on_verify(const protocol::Verify& request) {
     answer(request, false);
   } else if (!enforced(Safeguard::kVerifyBytes)) {
     answer(request, true);
+  } else if (loader_.is_source_of(request.value)) {
+    loader_.load(request.value, request.sender, Loader::Purpose::kUpkeep,
+                 [this, request] { answer_once_read(request); });
   } else {
     const Time expires = context_.now + timeout_for(copies_.peek(request.value)->value.size);
-    scrubber_.verify(request.value, expires,
-                     [this, request] { answer(request, counts_as_holder(request.value)); });
+    scrubber_.verify(request.value, expires, [this, request] { answer_once_read(request); });
   }
 }
 
-// A cache is not enough, since no repair would start from it.
 bool Verifier::counts_as_holder(WriteId value) const {
-  const Copy* copy = copies_.peek(value);
-  return copy != nullptr && copy->whole && copy->role != Role::kCached &&
-         !lost_copy_reports_.is_under_way(value);
+  return copies_.holds(value) && !lost_copy_reports_.is_under_way(value);
+}
+
+// A copy that has failed its check or its load is not in memory now.
+void Verifier::answer_once_read(const protocol::Verify& request) {
+  const Copy* copy = copies_.peek(request.value);
+  answer(request, copy != nullptr && copy->whole && counts_as_holder(request.value));
 }
 
 void Verifier::answer(const protocol::Verify& request, bool ok) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "owner/core/disk/loader.h"
 #include "owner/core/integrity/scrubber.h"
 #include "owner/core/peers/fleet.h"
 
@@ -14,12 +15,13 @@ class Verifier {
   using Done = std::function<void(bool has_all_copies)>;
 
   Verifier(Context& context, Fleet& fleet, const Copies& copies, LostCopyReports& lost_copy_reports,
-           Scrubber& scrubber)
+           Scrubber& scrubber, Loader& loader)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lost_copy_reports_(lost_copy_reports),
-        scrubber_(scrubber) {}
+        scrubber_(scrubber),
+        loader_(loader) {}
 
   // True only if every holder had a good copy at some moment between this call and `done`, which
   // may be called at once. False proves nothing: a holder may merely be slow.
@@ -36,6 +38,7 @@ class Verifier {
   };
 
   bool counts_as_holder(WriteId value) const;
+  void answer_once_read(const protocol::Verify& request);
   void answer(const protocol::Verify& request, bool ok);
   void finish(protocol::VerificationId id, bool has_all_copies);
 
@@ -44,6 +47,7 @@ class Verifier {
   const Copies& copies_;
   LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
+  Loader& loader_;
   std::map<protocol::VerificationId, Verification> verifications_;
   protocol::VerificationId last_id_{};
 };

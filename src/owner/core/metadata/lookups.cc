@@ -49,7 +49,8 @@ class Lookups::ChainAsker final : public ChainProbes::Asker,
     Hold copy = present != nullptr ? lookups_.copies_.find(present->value.id) : Hold{};
     // Only a record of this epoch shows that a copy is missing here.
     if (present == nullptr || present->value.key != keys_[position] ||
-        (protocol::names(present->holders, lookups_.context_.self) && !(copy && copy->whole))) {
+        (protocol::names(present->holders, lookups_.context_.self) && !(copy && copy->whole) &&
+         !lookups_.copies_.is_on_disk(present->value.id))) {
       ask_singly(position, sent);
       return;
     }
@@ -182,6 +183,7 @@ size_t Lookups::load_on_leaders() const {
 
 void Lookups::on_found(const protocol::Found& found) {
   const protocol::Value& value = found.record.value;
+  copies_.apply_record_on_disk(found.record, found.granted);
   const Hold copy = found.granted ? copies_.find_or_add(value) : copies_.find(value.id);
   if (copy) {
     copies_.apply_record(*copy, found.record, found.granted);

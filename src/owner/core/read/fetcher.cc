@@ -33,16 +33,30 @@ void narrow(OnlyFrom& only_from, const OnlyFrom& further) {
 }  // namespace
 
 void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done, const OnlyFrom& only_from) {
-  Fetch* fetch = join(copy, urgency, std::move(done), only_from);
-  if (fetch == nullptr) {
+  if (join(copy, urgency, std::move(done), only_from) == nullptr) {
     return;
   }
-  fetch->attempts = plan(*copy);
-  fetch->is_from_quorum = copy->is_from_quorum;
-  if (fetch->attempts.are_over()) {
-    finish(copy->slot, FetchResult::kNoSource);
+  if (!copy->ended && loader_.is_source_of(copy->value.id)) {
+    loader_.load(copy->value.id, context_.self, Loader::Purpose::kHit,
+                 [this, slot = copy->slot] { turn_to_peers(slot); });
   } else {
-    find_room(copy->slot);
+    turn_to_peers(copy->slot);
+  }
+}
+
+void Fetcher::turn_to_peers(SlotId slot) {
+  Fetch& fetch = fetches_.at(slot);
+  if (fetch.copy->whole) {
+    finish(slot, FetchResult::kWhole);
+    return;
+  }
+  fetch.attempts = plan(*fetch.copy);
+  fetch.is_from_quorum = fetch.copy->is_from_quorum;
+  // A copy that has ended cannot join its load, which may still take room and write to it.
+  if (fetch.attempts.are_over() || loader_.is_loading(*fetch.copy)) {
+    finish(slot, FetchResult::kNoSource);
+  } else {
+    find_room(slot);
   }
 }
 
@@ -153,6 +167,7 @@ bool Fetcher::is_fenced_off(const Fetch& fetch) const {
 
 void Fetcher::find_room(SlotId slot) {
   budget_.on_first_attempt();
+  fetches_.at(slot).copy->is_being_pulled = true;
   allocations_.enter(fetches_.at(slot).copy, context_.now + kLongestWaitForRoom,
                      [this, slot](bool has_room) {
                        if (has_room) {
@@ -193,6 +208,7 @@ void Fetcher::pull_next(Fetch& fetch) {
 
 void Fetcher::finish(SlotId slot, FetchResult result) {
   const auto fetch = fetches_.extract(slot);
+  fetch.mapped().copy->is_being_pulled = false;
   fetches_for_reads_ -= is_for_a_read(fetch.mapped().urgency) ? 1 : 0;
   for (const Done& done : fetch.mapped().waiters) {
     done(result);

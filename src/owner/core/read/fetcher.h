@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "owner/core/copies/allocation_queue.h"
+#include "owner/core/disk/loader.h"
 #include "owner/core/metadata/retry_budget.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/read/attempts.h"
@@ -22,10 +23,10 @@ class Fetcher {
   // The burst covers the pulls that a busy host has open at a source when that stops.
   static constexpr RetryBudget::Limits kBudget{.burst = 200, .attempts_per_retry = 10};
 
-  Fetcher(Context& context, Fleet& fleet, Copies& copies, AllocationQueue& room)
-      : context_(context), fleet_(fleet), copies_(copies), allocations_(room) {}
+  Fetcher(Context& context, Fleet& fleet, Copies& copies, AllocationQueue& room, Loader& loader)
+      : context_(context), fleet_(fleet), copies_(copies), allocations_(room), loader_(loader) {}
 
-  // From the copy's `sources`, or failing that its holders. May call `done` at once.
+  // From this owner's disk, the copy's `sources`, or else its holders. May call `done` at once.
   void fetch(const Hold& copy, transfer::Urgency urgency, Done done,
              const OnlyFrom& only_from = {});
   // From this peer alone, which the fleet may not have heard of yet.
@@ -56,6 +57,7 @@ class Fetcher {
   Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done, const OnlyFrom& only_from);
   Attempts plan(const Copy& copy) const;
   bool is_fenced_off(const Fetch& fetch) const;
+  void turn_to_peers(SlotId slot);
   void find_room(SlotId slot);
   void pull_next(Fetch& fetch);
   void finish(SlotId slot, FetchResult result);
@@ -64,6 +66,7 @@ class Fetcher {
   Fleet& fleet_;
   Copies& copies_;
   AllocationQueue& allocations_;
+  Loader& loader_;
   RetryBudget budget_{kBudget};
   absl::node_hash_map<SlotId, Fetch> fetches_;
   absl::flat_hash_map<transfer::PullId, SlotId> pulls_;

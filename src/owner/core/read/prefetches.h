@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include "owner/core/fair_line.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/fetcher.h"
-#include "owner/core/read/read_line.h"
 
 namespace poolkv::owner {
 
@@ -66,7 +66,7 @@ class Prefetches {
   Lookups& lookups_;
   Fetcher& fetcher_;
   std::map<uint64_t, Batch> batches_;
-  ReadLine line_;
+  FairLine<WorkerId> line_;
   std::optional<Run> run_;
   absl::btree_map<SlotId, Held> held_;
   SlotId next_to_review_{};

@@ -290,6 +290,9 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
   Item& item = read->items[ticket.item];
   item.asked = true;
   item.stage = Stage::kDone;
+  if (answer.found != nullptr) {
+    copies_.note_use_on_disk(answer.found->record.value.id);
+  }
   // The shard must agree that copies are missing, since this owner's roster may be old.
   if (!read->request.is_exact && presence(answer) == ReadStatus::kDegraded &&
       is_out_of_reach(answer.found->record.value.id, answer.found->record.holders)) {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "owner/core/fair_line.h"
 #include "owner/core/integrity/revalidator.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lender.h"
-#include "owner/core/read/read_line.h"
 
 namespace poolkv::owner {
 
@@ -125,7 +125,7 @@ class Reads {
   Revalidator& revalidator_;
   std::map<uint64_t, Read> reads_;
   RecentKeys recent_;
-  ReadLine line_;
+  FairLine<WorkerId> line_;
   std::map<uint64_t, std::shared_ptr<Alarms::Handle>> locates_;
   std::vector<uint64_t> changed_;
   uint64_t last_id_ = 0;

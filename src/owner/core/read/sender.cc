@@ -13,6 +13,18 @@ constexpr Duration kLongestRelayWait = 4s;
 }  // namespace
 
 void Sender::on_asked(transfer::ServeId id, const transfer::Route& route) {
+  if (route.source != context_.self || !loader_.is_source_of(route.value)) {
+    respond(id, route);
+    return;
+  }
+  if (*route.delivery != transfer::Delivery::kToPool) {
+    copies_.note_use_on_disk(route.value);  // Any other may be a repair's.
+  }
+  loader_.load(route.value, route.reader, Loader::Purpose::kHit,
+               [this, id, route] { respond(id, route); });
+}
+
+void Sender::respond(transfer::ServeId id, const transfer::Route& route) {
   const Ask ask{id, route, context_.now + kLongestRelayWait};
   if (*route.delivery != transfer::Delivery::kToPool) {
     answer_direct(id, route);

@@ -1,20 +1,23 @@
 #pragma once
 
+#include "owner/core/disk/loader.h"
 #include "owner/core/integrity/lost_copy_reports.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/reader_cap.h"
 
 namespace poolkv::owner {
 
-// Answers other owners' pulls. A value that is still on its way here is passed on once it is whole.
+// Answers other owners' pulls. A value that is on the disk, or still on its way here, is passed on
+// once it is whole in memory.
 class Sender {
  public:
   Sender(Context& context, Copies& copies, const Lookups& lookups,
-         LostCopyReports& lost_copy_reports)
+         LostCopyReports& lost_copy_reports, Loader& loader)
       : context_(context),
         copies_(copies),
         lookups_(lookups),
-        lost_copy_reports_(lost_copy_reports) {}
+        lost_copy_reports_(lost_copy_reports),
+        loader_(loader) {}
 
   void on_asked(transfer::ServeId id, const transfer::Route& route);
   void on_served(transfer::ServeId id);
@@ -38,6 +41,7 @@ class Sender {
     size_t asks = 0;
   };
 
+  void respond(transfer::ServeId id, const transfer::Route& route);
   // False if the ask has to wait.
   bool answer(const Ask& ask);
   void answer_direct(transfer::ServeId id, const transfer::Route& route);
@@ -47,6 +51,7 @@ class Sender {
   Copies& copies_;
   const Lookups& lookups_;
   LostCopyReports& lost_copy_reports_;
+  Loader& loader_;
   std::vector<Ask> waiting_;
   ReaderCap quorum_readers_;
   absl::flat_hash_map<transfer::ServeId, Serving> serving_;

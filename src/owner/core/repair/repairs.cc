@@ -39,7 +39,7 @@ void Repairs::on_repair(const protocol::Repair& repair) {
 }
 
 void Repairs::poll() {
-  if (orders_.empty() || is_resting()) {
+  if (orders_.empty() || is_resting() || waits_for_disk()) {
     return;
   }
   const bool is_paced =
@@ -59,6 +59,12 @@ void Repairs::poll() {
     batch_began_ = context_.now;
     rest_until(context_.now + longest_turn(fetching_bytes_ - before));
   }
+}
+
+// Copies that came faster than the disk takes them would push each other out of memory. Pins
+// cannot.
+bool Repairs::waits_for_disk() const {
+  return write_behind_.has_repaired_waiting() && !orders_.front().repair.record.pinned;
 }
 
 // However slow a batch is, the line must move before its orders expire.
@@ -147,7 +153,10 @@ void Repairs::adopt(const Hold& copy, Incarnation replaces) {
   under_way_.at(value.id) = Offer(copy);
   const WriteId id = writes_.begin(value.key);
   writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, replaces},
-                 [this, copy](protocol::WriteOutcome /*outcome*/) { finish(*copy); });
+                 [this, copy](protocol::WriteOutcome /*outcome*/) {
+                   finish(*copy);
+                   write_behind_.add_repaired(copy);
+                 });
 }
 
 void Repairs::finish(Copy& copy) {

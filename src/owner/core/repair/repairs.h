@@ -1,5 +1,6 @@
 #pragma once
 
+#include "owner/core/disk/write_behind.h"
 #include "owner/core/integrity/revalidator.h"
 #include "owner/core/integrity/scrubber.h"
 #include "owner/core/write/replicas.h"
@@ -13,7 +14,7 @@ class Repairs {
  public:
   Repairs(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
           Fetcher& fetcher, ShardWrites& writes, Replicas& replicas, Revalidator& revalidator,
-          const LostCopyReports& lost_copy_reports, Scrubber& scrubber)
+          const LostCopyReports& lost_copy_reports, Scrubber& scrubber, WriteBehind& write_behind)
       : context_(context),
         links_(links),
         fleet_(fleet),
@@ -23,7 +24,8 @@ class Repairs {
         replicas_(replicas),
         revalidator_(revalidator),
         lost_copy_reports_(lost_copy_reports),
-        scrubber_(scrubber) {}
+        scrubber_(scrubber),
+        write_behind_(write_behind) {}
 
   void on_repair(const protocol::Repair& repair);
   void on_traffic() { last_traffic_ = context_.now; }  // A worker's request, or another's save.
@@ -36,6 +38,7 @@ class Repairs {
   };
 
   bool is_resting() const { return context_.now < rests_until_; }
+  bool waits_for_disk() const;
   Duration longest_turn(uint64_t batch_bytes) const;
   void rest_until(Time time);
   bool is_drain(const protocol::Repair& repair) const;
@@ -57,6 +60,7 @@ class Repairs {
   Revalidator& revalidator_;
   const LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
+  WriteBehind& write_behind_;
   std::deque<Order> orders_;
   std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.
   uint64_t fetching_bytes_ = 0;

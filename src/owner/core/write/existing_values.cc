@@ -22,6 +22,7 @@ void ExistingValues::on_answer(const std::weak_ptr<OnVerdict>& search, const Ans
     copies_.note_read(*answer.copy, false);
   }
   const protocol::Record record = answer.found ? answer.found->record : protocol::Record{};
+  copies_.note_use_on_disk(record.value.id);
   const auto conclude = [search, record](Verdict verdict) {
     if (const Search done = search.lock()) {
       (*done)(verdict, record);

@@ -17,7 +17,7 @@ constexpr Duration kLongestRun = 25ms;
 
 void Replicas::on_store(const protocol::Store& store) {
   const WriteId id = store.value.id;
-  if (id.writer == context_.self) {
+  if (id.writer == context_.self || copies_.is_on_disk(id)) {
     return;
   }
   if (is_early(store)) {

@@ -1,0 +1,120 @@
+// How Copies treats a value that is in memory, on the disk, or both. See disk/README.md.
+#include "base/sabotage.h"
+#include "owner/core/copies/copies.h"
+
+namespace poolkv::owner {
+
+// A cache is not enough, since no repair would start from it.
+bool Copies::holds(WriteId value) const {
+  const Copy* copy = peek(value);
+  return (copy != nullptr && copy->whole && copy->role != Role::kCached) || is_on_disk(value);
+}
+
+bool Copies::is_on_disk(WriteId value) const {
+  const DiskCopy* copy = disk_.find(value);
+  return copy != nullptr &&
+         (copy->stage == DiskStage::kClaimed || (copy->is_saved() && !is_cleared(*copy)));
+}
+
+bool Copies::is_saved_in_memory(WriteId value) const {
+  const Copy* copy = peek(value);
+  return copy != nullptr && copy->role == Role::kSaved;
+}
+
+bool Copies::is_only_in_memory(WriteId value) const {
+  const Copy* copy = disk_.find(value) == nullptr ? peek(value) : nullptr;
+  return copy != nullptr && copy->role == Role::kSaved && !copy->evicting && !is_cleared(*copy);
+}
+
+bool Copies::has_current_grant(const DiskCopy& copy) const {
+  return is_current(copy.grant, copy.row.value.key) && !is_cleared(copy);
+}
+
+bool Copies::has_current_record(const DiskCopy& copy, Time since) const {
+  return has_current_grant(copy) && has_lease_since(copy.row.value.key, since);
+}
+
+void Copies::apply_record_on_disk(const protocol::Record& record, bool granted) {
+  if (context_.drive != nullptr) {
+    const Epoch epoch = links_.epoch(context_.shard_of(record.value.key));
+    disk_.apply_record(record, granted ? std::optional(epoch) : std::nullopt);
+  }
+}
+
+void Copies::end_everywhere(WriteId value) {
+  if (const Hold copy = find(value)) {
+    end(*copy);
+  }
+  if (enforced(Safeguard::kRevokeOnDisk)) {
+    disk_.end(value);
+  }
+}
+
+bool Copies::leave_to_disk(Copy& copy) {
+  DiskCopy* twin = disk_.find(copy.value.id);
+  if (twin != nullptr && twin->is_saved()) {
+    twin->last_use = space_.policy().pack_last_use(copy.slot);
+    twin->is_vouched_for |= copy.is_vouched_for;
+  } else if (enforced(Safeguard::kDropOnlyWritten)) {
+    return false;
+  }
+  end(copy);
+  return true;
+}
+
+void Copies::on_loaded(Copy& copy) {
+  copy.whole = true;
+  if (!is_on_disk(copy.value.id)) {
+    // Those who wait may have the bytes, but no revocation may come for them any more.
+    if (copy.role == Role::kCached && !has_current_grant(copy)) {
+      end(copy);
+    }
+    refresh(copy);
+    return;
+  }
+  const DiskCopy& source = *disk_.find(copy.value.id);
+  if (source.is_saved()) {
+    copy.generation = source.row.generation;
+  }
+  refresh(copy);
+  // What only a repair has asked for must not push out the values that are in use.
+  if (source.row.is_pinned || context_.now - disk_.last_used(source) < space_.policy().lifetime()) {
+    save_again(copy, source);
+  }
+}
+
+void Copies::note_use_on_disk(WriteId value) {
+  const DiskCopy* source = disk_.find(value);
+  if (source == nullptr) {
+    return;
+  }
+  disk_.touch(value);
+  if (const Hold copy = find(value)) {
+    save_again(*copy, *source);
+  }
+}
+
+// It stays in memory as a saved copy would, and has a grant only if the disk's copy has one.
+void Copies::save_again(Copy& copy, const DiskCopy& source) {
+  if (copy.role != Role::kCached || !copy.whole || copy.ended || !source.is_saved()) {
+    return;
+  }
+  copy.role = Role::kPending;
+  copy.position = source.position;
+  copy.is_vouched_for = source.is_vouched_for;
+  apply_record(copy, source.record(),
+               has_current_grant(source) || !enforced(Safeguard::kVoidDiskGrants));
+}
+
+Age Copies::age_of(const Copy& copy) {
+  return copy.pinned ? Age{context_.now} : space_.policy().age(copy.slot);
+}
+
+void Copies::offer_to_disk(const Copy& copy, DiskCandidate::Occasion occasion) {
+  if (context_.drive != nullptr && is_only_in_memory(copy.value.id)) {
+    disk_candidates_.push_back({copy.value, age_of(copy).position,
+                                copy.pinned ? DiskCandidate::Occasion::kPinned : occasion});
+  }
+}
+
+}  // namespace poolkv::owner

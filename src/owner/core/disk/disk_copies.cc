@@ -1,0 +1,199 @@
+#include "owner/core/disk/disk_copies.h"
+
+#include "base/sabotage.h"
+
+namespace poolkv::owner {
+
+DiskCopies::DiskCopies(Context& context)
+    : context_(context), pages_(context.drive != nullptr ? context.drive->pages() : 0) {}
+
+DiskCopy* DiskCopies::find(WriteId value) {
+  const DiskCopy* copy = std::as_const(*this).find(value);
+  return copy != nullptr ? &at(copy->row.id) : nullptr;
+}
+
+const DiskCopy* DiskCopies::find(WriteId value) const {
+  const auto found = by_value_.find(value);
+  return found != by_value_.end() ? &copies_[raw(found->second)] : nullptr;
+}
+
+absl::InlinedVector<WriteId, 1> DiskCopies::values_of(const Digest& key) const {
+  absl::InlinedVector<WriteId, 1> values;
+  for (auto next = by_key_.lower_bound({key, {}}); next != by_key_.end() && next->first == key;
+       ++next) {
+    if (const DiskCopy& copy = copies_[raw(next->second)]; copy.is_saved()) {
+      values.push_back(copy.row.value.id);
+    }
+  }
+  return values;
+}
+
+std::vector<const DiskCopy*> DiskCopies::saved_in(GroupId shard) const {
+  std::vector<const DiskCopy*> saved;
+  for (auto next = by_key_.lower_bound({first_digest_of(shard, context_.settings.shards), {}});
+       next != by_key_.end() && context_.shard_of(next->first) == shard; ++next) {
+    if (const DiskCopy& copy = copies_[raw(next->second)]; copy.is_saved()) {
+      saved.push_back(&copy);
+    }
+  }
+  return saved;
+}
+
+void DiskCopies::restore(std::vector<DiskRow> rows) {
+  by_value_.reserve(rows.size());
+  // No clock outlasts a boot. They keep their order, and are older than all that this run will use.
+  Age age;
+  for (DiskRow& row : rows) {
+    copies_.resize(std::max<size_t>(copies_.size(), raw(row.id) + 1));
+    if (by_value_.contains(row.value.id) || !allocator_.take(row.runs)) {
+      context_.drive->clear(row.id);
+      continue;
+    }
+    age.used -= 1us;
+    fill(std::move(row), DiskStage::kFound, age);
+  }
+  for (size_t row = copies_.size(); row-- > 0;) {
+    if (copies_[row].stage == DiskStage::kFree) {
+      free_rows_.push_back(static_cast<DiskRowId>(row));
+    }
+  }
+}
+
+DiskCopy* DiskCopies::add(const protocol::Record& record, Epoch grant, const Age& age) {
+  // Empty values take no pages, so the rows need a bound of their own.
+  if (free_rows_.empty() && copies_.size() < pages_) {
+    free_rows_.push_back(static_cast<DiskRowId>(copies_.size()));
+    copies_.emplace_back();
+  }
+  std::optional<PageRuns> runs =
+      free_rows_.empty() ? std::nullopt : allocator_.allocate(disk_pages_for(record.value.size));
+  if (!runs) {
+    return nullptr;
+  }
+  DiskCopy& copy =
+      fill({free_rows_.back(), record.value, *record.generation, record.pinned, *std::move(runs)},
+           DiskStage::kWriting, age);
+  free_rows_.pop_back();
+  copy.holders = record.holders;
+  copy.grant = grant;
+  return &copy;
+}
+
+void DiskCopies::set_stage(DiskCopy& copy, DiskStage stage) {
+  order_.unlist(slot_of(copy));
+  add_to_total(copy, -1);
+  if (std::exchange(copy.stage, stage) == DiskStage::kEvicting) {
+    evicting_.erase(copy.row.id);
+  }
+  add_to_total(copy, +1);
+  if (stage == DiskStage::kEvicting) {
+    evicting_.insert(copy.row.id);
+  } else if (stage == DiskStage::kSaved && !copy.row.is_pinned) {
+    order_.set_namespace(slot_of(copy), namespace_of(copy.row.generation));
+    order_.list(slot_of(copy));
+  }
+}
+
+void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoch> grant) {
+  DiskCopy* copy = find(record.value.id);
+  if (copy == nullptr || copy->stage == DiskStage::kFound) {
+    return;
+  }
+  if (!protocol::names(record.holders, context_.self)) {
+    if (copy->stage != DiskStage::kClaimed) {
+      withdraw(record.value.id);
+    }
+    return;
+  }
+  copy->holders = record.holders;
+  copy->row.is_pinned = record.pinned;
+  copy->row.generation = *record.generation;
+  copy->grant = grant.value_or(copy->grant);
+  if (copy->stage == DiskStage::kClaimed || (copy->is_saved() && record.pinned)) {
+    set_stage(*copy, DiskStage::kSaved);
+  }
+}
+
+void DiskCopies::end(DiskCopy& copy) {
+  if (copy.stage == DiskStage::kEnded) {
+    return;
+  }
+  // A row that is being written is cleared when that is over.
+  if (copy.stage != DiskStage::kWriting && enforced(Safeguard::kClearDiskRows)) {
+    context_.drive->clear(copy.row.id);
+  }
+  by_value_.erase(copy.row.value.id);
+  by_key_.erase({copy.row.value.key, copy.row.id});
+  set_stage(copy, DiskStage::kEnded);
+  free_if_idle(copy);
+}
+
+void DiskCopies::end(WriteId value) {
+  if (DiskCopy* copy = find(value)) {
+    end(*copy);
+  }
+}
+
+void DiskCopies::withdraw(WriteId value) {
+  if (DiskCopy* copy = find(value)) {
+    withdrawals_ += copy->is_vouched_for ? 1 : 0;
+    end(*copy);
+  }
+}
+
+void DiskCopies::end_operation(DiskCopy& copy) {
+  --copy.operations;
+  free_if_idle(copy);
+}
+
+void DiskCopies::touch(WriteId value) {
+  if (const DiskCopy* copy = find(value)) {
+    order_.touch(slot_of(*copy), context_.now);
+  }
+}
+
+void DiskCopies::follow(const protocol::QuotaPlan& plan) {
+  if (plan.is_known) {
+    order_.quotas().follow(plan, context_.identity.pool_bytes, context_.settings.replicas);
+  }
+}
+
+DiskCopy* DiskCopies::next_victim() {
+  const std::optional<SlotId> slot = order_.next_victim(context_.now);
+  return slot ? &copies_[raw(*slot)] : nullptr;
+}
+
+DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
+  DiskCopy& copy = at(row.id);
+  by_value_[row.value.id] = row.id;
+  by_key_.emplace(row.value.key, row.id);
+  copy = {.row = std::move(row), .position = age.position, .stage = stage};
+  add_to_total(copy, +1);
+  order_.resume(slot_of(copy), copy.row.value.size, {age.used, age.position});
+  return copy;
+}
+
+void DiskCopies::add_to_total(const DiskCopy& copy, int64_t sign) {
+  Total& total = totals_[raw(copy.stage)];
+  total.count += sign;
+  total.pages += sign * copy.pages();
+  total.bytes += sign * copy.row.value.size;
+}
+
+// A write that was given up may yet land, on whatever has those pages by then.
+void DiskCopies::free_if_idle(DiskCopy& copy) {
+  if (copy.stage != DiskStage::kEnded) {
+    return;
+  }
+  if (copy.operations == 0 || !enforced(Safeguard::kHoldBusyPages)) {
+    allocator_.release(copy.row.runs);
+    copy.row.runs.clear();
+  }
+  if (copy.operations == 0) {
+    add_to_total(copy, -1);
+    copy.stage = DiskStage::kFree;
+    free_rows_.push_back(copy.row.id);
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "owner/core/context.h"
+#include "owner/core/disk/page_allocator.h"
+
+namespace poolkv::owner {
+
+enum class DiskStage : uint8_t {
+  kFree,
+  kFound,    // An earlier run has left its row. It only takes up room.
+  kClaimed,  // Its shard has been asked to name this run in that one's place.
+  kWriting,
+  kSaved,     // The record names this owner, and may do so for this copy alone.
+  kEvicting,  // It still does, and its shard has been asked to end the value.
+  kEnded,     // Its pages are free once the drive has done with them.
+};
+
+// One value's bytes on this owner's disk.
+struct DiskCopy {
+  DiskRow row;
+  protocol::Holders holders{};  // As last heard, like the row's pin and generation.
+  Epoch grant{};                // Its revocation would be heard while this is its shard's epoch.
+  // What the pool's eviction knew of it when it left memory.
+  protocol::ChainPosition position;
+  protocol::LastUse last_use{};
+  uint16_t operations = 0;
+  DiskStage stage = DiskStage::kFree;
+  bool is_vouched_for = false;  // As for a Copy.
+
+  bool is_saved() const { return stage == DiskStage::kSaved || stage == DiskStage::kEvicting; }
+  uint32_t pages() const { return disk_pages_for(row.value.size); }
+  protocol::Record record() const {
+    return {row.value, holders, row.is_pinned, row.generation, last_use};
+  }
+};
+
+// Every copy on this owner's disk: its row, its pages, and its place among the victims. Without a
+// disk it stays empty.
+class DiskCopies {
+ public:
+  explicit DiskCopies(Context& context);
+
+  uint32_t pages() const { return pages_; }
+  uint32_t free_pages() const { return allocator_.free_pages(); }
+  uint64_t pages_in(DiskStage stage) const { return totals_[raw(stage)].pages; }
+  uint64_t bytes_in(DiskStage stage) const { return totals_[raw(stage)].bytes; }
+  size_t count(DiskStage stage) const { return totals_[raw(stage)].count; }
+
+  const std::deque<DiskCopy>& by_row() const { return copies_; }
+  DiskCopy& at(DiskRowId row) { return copies_[raw(row)]; }
+  // Null if there is no such copy, or it has ended.
+  DiskCopy* find(WriteId value);
+  const DiskCopy* find(WriteId value) const;
+  // Only those that are saved. A key has several only while one has missed its revocation.
+  absl::InlinedVector<WriteId, 1> values_of(const Digest& key) const;
+  std::vector<const DiskCopy*> saved_in(GroupId shard) const;
+  const absl::btree_set<DiskRowId>& evicting() const { return evicting_; }
+
+  // The rows of an earlier run, newest first, before any other is added. It clears those that clash
+  // with a newer one.
+  void restore(std::vector<DiskRow> rows);
+  // A found copy is about to be claimed. The shard's answer saves or ends it.
+  void claim(DiskCopy& copy) { set_stage(copy, DiskStage::kClaimed); }
+  // A row and pages for a write. Null if there is no room now.
+  DiskCopy* add(const protocol::Record& record, Epoch grant, const Age& age);
+
+  void set_stage(DiskCopy& copy, DiskStage stage);
+  // Takes in what the shard's leader has just said of a value.
+  void apply_record(const protocol::Record& record, std::optional<Epoch> grant);
+  void end(DiskCopy& copy);
+  void end(WriteId value);
+  // Ends a copy whose value may live on, though no longer with this owner.
+  void withdraw(WriteId value);
+  uint64_t withdrawals() const { return withdrawals_; }  // Of those that were vouched for.
+  void end_operation(DiskCopy& copy);
+
+  // The value was used, on this host or any other.
+  void touch(WriteId value);
+  Time last_used(const DiskCopy& copy) const { return order_.last_used(slot_of(copy)); }
+  void follow(const protocol::QuotaPlan& plan);
+  // The saved copy that should go next, which is never a pin. Null if there is none.
+  DiskCopy* next_victim();
+  void pass_over(const DiskCopy& victim) { order_.unlist(slot_of(victim)); }
+
+ private:
+  struct Total {
+    size_t count = 0;
+    uint64_t pages = 0;
+    uint64_t bytes = 0;
+  };
+
+  static SlotId slot_of(const DiskCopy& copy) { return static_cast<SlotId>(raw(copy.row.id)); }
+
+  DiskCopy& fill(DiskRow row, DiskStage stage, const Age& age);
+  void add_to_total(const DiskCopy& copy, int64_t sign);
+  void free_if_idle(DiskCopy& copy);
+
+  Context& context_;
+  uint32_t pages_;
+  PageAllocator allocator_{pages_};
+  std::deque<DiskCopy> copies_;  // By row.
+  std::vector<DiskRowId> free_rows_;
+  absl::flat_hash_map<WriteId, DiskRowId> by_value_;
+  absl::btree_set<std::pair<Digest, DiskRowId>> by_key_;  // A shard is a range of it.
+  absl::btree_set<DiskRowId> evicting_;
+  uint64_t withdrawals_ = 0;
+  std::array<Total, raw(DiskStage::kEnded) + 1> totals_{};
+  // It gets no plan of retentions, which is made for the pools' size. So it is LRU, under quotas.
+  EvictionPolicy order_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "owner/core/copies/copies.h"
+
+namespace poolkv::owner {
+
+// Makes room on the disk. A value that is also in memory merely loses its copy here. Any other is
+// evicted by its shard, as one in the pool would be.
+class DiskEvictor {
+ public:
+  DiskEvictor(Context& context, MasterLinks& links, Copies& copies)
+      : context_(context), links_(links), copies_(copies), disk_(copies.disk()) {}
+
+  // Restores the headroom, and has at least so many more pages on their way. False if none are.
+  bool make_room(uint64_t pages);
+  void on_spared(WriteId value);
+  // What was asked in an earlier epoch may be lost.
+  void on_serving(GroupId shard);
+  // Before a stop. They would only have to be written again, and push out the next.
+  void spare_copies_in_memory() { spares_copies_in_memory_ = true; }
+
+ private:
+  uint64_t pages_coming() const;
+  void evict(DiskCopy& victim);
+  void ask_shard(const DiskCopy& victim);
+
+  Context& context_;
+  MasterLinks& links_;
+  Copies& copies_;
+  DiskCopies& disk_;
+  bool spares_copies_in_memory_ = false;
+};
+
+}  // namespace poolkv::owner

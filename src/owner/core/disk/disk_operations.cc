@@ -1,0 +1,105 @@
+#include "owner/core/disk/disk_operations.h"
+
+#include "base/sabotage.h"
+#include "owner/core/disk/tuning.h"
+
+namespace poolkv::owner {
+
+using protocol::DiskState;
+
+DiskOperations::DiskOperations(Context& context, DiskCopies& disk)
+    : context_(context),
+      disk_(disk),
+      state_(context.drive != nullptr ? DiskState::kOpening : DiskState::kNone) {}
+
+void DiskOperations::write(DiskCopy& copy, Extent from, Done done) {
+  context_.drive->write(add(copy, Kind::kWrite, std::move(done)), copy.row, from);
+}
+
+void DiskOperations::read(DiskCopy& copy, std::optional<Extent> into, Done done) {
+  const Kind kind = into ? Kind::kLoad : Kind::kCheck;
+  context_.drive->read(add(copy, kind, std::move(done)), copy.row, into);
+}
+
+bool DiskOperations::on_done(const DiskCompletion& completion) {
+  auto entry = under_way_.extract(completion.id);
+  if (!entry) {
+    return false;
+  }
+  Operation& operation = entry.mapped();
+  DiskCopy& copy = disk_.at(operation.row);
+  bytes_under_way_ -= copy.row.value.size;
+  overdue_ -= operation.is_overdue ? 1 : 0;
+  const bool is_write = operation.kind == Kind::kWrite;
+  if (is_write) {
+    copy.row.hash = completion.hash;
+  }
+  if (operation.done) {
+    count(operation.kind, copy.row.value.size, completion.result);
+    tell(operation, completion.result);
+  }
+  if (is_write && copy.stage == DiskStage::kEnded && enforced(Safeguard::kClearDiskRows)) {
+    context_.drive->clear(copy.row.id);
+  }
+  disk_.end_operation(copy);
+  return true;
+}
+
+DiskState DiskOperations::state() const {
+  if (overdue_ > 0) {
+    return DiskState::kStalled;
+  }
+  return takes_work() && context_.now < fails_until_ ? DiskState::kFailing : state_;
+}
+
+bool DiskOperations::hangs() const {
+  return state_ == DiskState::kUnusable ||
+         (overdue_ > 0 && context_.now >= stalled_since_ + kDiskHangsAfter);
+}
+
+DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {
+  const DiskOpId id = last_id_ = successor(last_id_);
+  ++copy.operations;
+  bytes_under_way_ += copy.row.value.size;
+  const Duration timeout =
+      kDiskTimeout + std::chrono::milliseconds(bytes_under_way_ * 1000 / kSlowestDiskRate);
+  under_way_[id] = {copy.row.id, kind, std::move(done),
+                    context_.alarms.set(context_.now + timeout, [this, id] { on_overdue(id); })};
+  return id;
+}
+
+void DiskOperations::on_overdue(DiskOpId id) {
+  Operation& operation = under_way_.at(id);
+  operation.is_overdue = true;
+  if (overdue_++ == 0) {
+    stalled_since_ = context_.now;
+  }
+  if (operation.kind == Kind::kCheck) {
+    return;  // A drive takes longer than this to give up on a bad sector.
+  }
+  if (enforced(Safeguard::kAbandonOverdue)) {
+    context_.drive->abandon(id);
+  }
+  tell(operation, std::nullopt);
+}
+
+void DiskOperations::tell(Operation& operation, std::optional<DiskResult> result) {
+  DiskCopy& copy = disk_.at(operation.row);
+  std::exchange(operation.done, nullptr)(copy, result);
+  if (copy.stage == DiskStage::kWriting) {
+    disk_.end(copy);
+  }
+}
+
+void DiskOperations::count(Kind kind, uint32_t size, DiskResult result) {
+  protocol::DiskReport& counts = *context_.counters.disk;
+  const bool is_fault_of_pool = kind == Kind::kWrite && result == DiskResult::kMismatch;
+  if (result == DiskResult::kDone) {
+    (kind == Kind::kWrite ? counts.written_bytes : counts.read_bytes) += size;
+  } else if (!is_fault_of_pool) {
+    ++counts.errors;
+    fails_until_ = context_.now + kDiskFailsFor;
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "owner/core/disk/disk_copies.h"
+
+namespace poolkv::owner {
+
+// What the drive is doing, and how well. It sees to it that nobody waits long for one that hangs.
+class DiskOperations {
+ public:
+  // The result is empty if a write or a load was overdue. Either way it has done with the pool. A
+  // check keeps nobody waiting, so it has its result however late. The copy may have ended
+  // meanwhile, but its row has not been used again.
+  using Done = std::function<void(DiskCopy&, std::optional<DiskResult>)>;
+
+  DiskOperations(Context& context, DiskCopies& disk);
+
+  // One of these ends the opening.
+  void begin() { state_ = protocol::DiskState::kWorking; }
+  void give_up() { state_ = protocol::DiskState::kUnusable; }
+
+  // Neither calls `done` at once. A write ends its copy unless it succeeds and `done` saves that.
+  void write(DiskCopy& copy, Extent from, Done done);
+  void read(DiskCopy& copy, std::optional<Extent> into, Done done);
+  // False if the operation is not one of these.
+  bool on_done(const DiskCompletion& completion);
+
+  protocol::DiskState state() const;
+  // While an overdue operation has not ended, no other should begin.
+  bool takes_work() const { return state_ == protocol::DiskState::kWorking && overdue_ == 0; }
+  bool hangs() const;
+
+ private:
+  enum class Kind : uint8_t { kWrite, kLoad, kCheck };
+
+  struct Operation {
+    DiskRowId row{};
+    Kind kind{};
+    Done done;  // Empty once it has been called.
+    Alarms::Handle timeout;
+    bool is_overdue = false;
+  };
+
+  DiskOpId add(DiskCopy& copy, Kind kind, Done done);
+  void on_overdue(DiskOpId id);
+  void tell(Operation& operation, std::optional<DiskResult> result);
+  void count(Kind kind, uint32_t size, DiskResult result);
+
+  Context& context_;
+  DiskCopies& disk_;
+  protocol::DiskState state_;  // Leaving stalls and errors aside.
+  std::map<DiskOpId, Operation> under_way_;
+  DiskOpId last_id_{};  // Zero is left for the label's syncs, of which there is one at a time.
+  uint64_t bytes_under_way_ = 0;
+  size_t overdue_ = 0;
+  Time stalled_since_;
+  Time fails_until_;
+};
+
+}  // namespace poolkv::owner

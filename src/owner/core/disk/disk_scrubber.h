@@ -1,0 +1,37 @@
+#pragma once
+
+#include "owner/core/disk/disk_operations.h"
+#include "owner/core/integrity/lost_copy_reports.h"
+
+namespace poolkv::owner {
+
+// Reads the disk's copies in paced laps, so that one which has gone bad is repaired before its twin
+// does too.
+class DiskScrubber {
+ public:
+  DiskScrubber(Context& context, DiskCopies& disk, DiskOperations& operations,
+               LostCopyReports& lost_copy_reports)
+      : context_(context),
+        disk_(disk),
+        operations_(operations),
+        lost_copy_reports_(lost_copy_reports) {}
+
+  // Calls `done`, never at once, when the copy has been found good or has been ended.
+  void check(DiskCopy& copy, std::function<void()> done);
+  // `rate` is in bytes a second. Zero stops the laps.
+  void poll(uint64_t rate);
+
+ private:
+  void rest(Duration time);
+
+  Context& context_;
+  DiskCopies& disk_;
+  DiskOperations& operations_;
+  LostCopyReports& lost_copy_reports_;
+  size_t next_row_ = 0;
+  bool is_checking_ = false;
+  Time resumes_;
+  Alarms::Handle wake_up_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "owner/core/disk/disk_scrubber.h"
+#include "owner/core/disk/pin_keeper.h"
+
+namespace poolkv::owner {
+
+// All that an owner does with its disk. README.md explains it. Without a disk it does nothing.
+class DiskTier {
+ public:
+  DiskTier(Context& context, MasterLinks& links, Copies& copies, AllocationQueue& allocations,
+           LostCopyReports& lost_copy_reports, Scrubber& pool_scrubber)
+      : context_(context),
+        copies_(copies),
+        pool_scrubber_(pool_scrubber),
+        operations_(context, copies.disk()),
+        loader_(context, copies, allocations, operations_, lost_copy_reports),
+        evictor_(context, links, copies),
+        write_behind_(context, copies, operations_, evictor_, pool_scrubber),
+        scrubber_(context, copies.disk(), operations_, lost_copy_reports),
+        pins_(context, copies, loader_, write_behind_) {}
+
+  // In bytes a second. Zero is no limit.
+  void set_write_limit(uint64_t limit) { write_behind_.admission().set_limit(limit); }
+  // Its rows are restored and its label is written, so the disk may be used.
+  void begin() { operations_.begin(); }
+  void give_up() { operations_.give_up(); }
+
+  Loader& loader() { return loader_; }
+  DiskEvictor& evictor() { return evictor_; }
+  WriteBehind& write_behind() { return write_behind_; }
+
+  // False if the operation is not the tier's.
+  bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
+  // Calls `done`, never at once, when the copy has been found good or has been ended.
+  void check(DiskCopy& copy, std::function<void()> done) { scrubber_.check(copy, std::move(done)); }
+  void poll();
+  // Every 25 ms.
+  void step();
+
+  // Whether it is open and not stalled. One bad copy does not make a disk useless.
+  bool is_working() const { return operations_.takes_work(); }
+  protocol::DiskReport report() const;
+
+ private:
+  Context& context_;
+  Copies& copies_;
+  const Scrubber& pool_scrubber_;
+  DiskOperations operations_;
+  Loader loader_;
+  DiskEvictor evictor_;
+  WriteBehind write_behind_;
+  DiskScrubber scrubber_;
+  PinKeeper pins_;
+};
+
+}  // namespace poolkv::owner

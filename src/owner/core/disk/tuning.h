@@ -1,0 +1,60 @@
+// The constants of the disk tier. Shares are given as divisors. journal/disk-tier.md has the
+// trials.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/clock.h"
+
+namespace poolkv::owner {
+
+// ---- Operations.
+
+// How much of one kind of work may be with the drive at once. One value always may.
+struct DiskDepth {
+  size_t operations = 0;
+  uint64_t bytes = 0;
+};
+// Loads are what readers wait for, so they get enough to keep a fast drive busy.
+inline constexpr DiskDepth kLoadDepth{64, 32 * kMiB};
+inline constexpr DiskDepth kWriteBehindDepth{32, 16 * kMiB};
+// A slow disk keeps no more of the pool than this from puts, for each kind of work.
+inline constexpr uint64_t kPoolPerDiskWindow = 16;
+
+// A drive that is collecting garbage may pause for some hundreds of milliseconds.
+inline constexpr Duration kDiskTimeout = 2s;
+// Beyond that, an operation has the time that all those under way would take at this rate.
+inline constexpr uint64_t kSlowestDiskRate = 64 * kMiB;
+// A disk that has been stalled for this long gives up the copies that are asked of it.
+inline constexpr Duration kDiskHangsAfter = 3s;
+// Its reader has gone elsewhere by then, and it would only hold up those that still wait.
+inline constexpr Duration kLongestWaitForLoad = 2s;
+inline constexpr Duration kPauseAfterWriteError = 1s;
+// A disk is reported as failing for this long after an error, so that monitoring sees it.
+inline constexpr Duration kDiskFailsFor = 60s;
+
+// ---- Room.
+
+// This share is kept free, so that a write finds long runs of pages while evictions commit.
+inline constexpr uint64_t kDiskPerHeadroom = 64;
+// A larger value would push out too many others before its pages were free.
+inline constexpr uint64_t kDiskPerLargestValue = 4;
+
+// ---- What is written.
+
+// The write limit is an average over about this time, which spans hundreds of saves.
+inline constexpr Duration kDiskWriteBurst = 60s;
+// A value that waited behind more than this would be evicted from memory before its turn.
+inline constexpr uint64_t kPoolPerDiskBacklog = 2;
+
+// ---- The scrub.
+
+// A check is one request to the drive, however small its value.
+inline constexpr uint64_t kLeastDiskCheck = 256 * kKiB;
+inline constexpr Duration kRestBetweenDiskLaps = 10s;
+
+// ---- Bounds on the work of one call, which holds up the whole owner.
+
+inline constexpr size_t kMostDiskRowsPerStep = 1024;
+inline constexpr size_t kMostDiskVictimsAtOnce = 64;
+
+}  // namespace poolkv::owner

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "owner/core/disk/disk_evictor.h"
+#include "owner/core/disk/disk_operations.h"
+#include "owner/core/disk/disk_window.h"
+#include "owner/core/integrity/scrubber.h"
+
+namespace poolkv::owner {
+
+// Writes saved copies to the disk while they are young, so that they can later leave memory at
+// once. A copy that waits its turn is not held: if its room is wanted it is evicted, as without a
+// disk.
+class WriteBehind {
+ public:
+  WriteBehind(Context& context, Copies& copies, DiskOperations& operations, DiskEvictor& evictor,
+              Scrubber& scrubber)
+      : context_(context),
+        copies_(copies),
+        disk_(copies.disk()),
+        operations_(operations),
+        evictor_(evictor),
+        scrubber_(scrubber) {}
+
+  DiskAdmission& admission() { return admission_; }
+
+  // Queues it if it is worth writing.
+  void offer(const DiskCandidate& candidate);
+  // Its eviction would end a value that may be safe on another disk. So it is written first,
+  // whatever the limit, and stays in memory until then.
+  void add_repaired(const Hold& copy);
+  // Before a stop: from now on every saved copy is written, pins first, whatever the limit.
+  void write_out();
+  void poll();
+
+  bool has_repaired_waiting() const { return !repaired_.empty(); }
+  // How many copies wait, or are being written.
+  size_t unwritten() const { return repaired_.size() + line_.size() + window_.operations(); }
+
+ private:
+  struct Queued {
+    WriteId value;
+    uint32_t footprint = 0;  // Not its size, or empty values could queue without end.
+  };
+
+  bool may_write() const { return operations_.takes_work() && context_.now >= paused_until_; }
+  void queue(const protocol::Value& value);
+  // False if it has to wait.
+  bool try_write(WriteId value);
+  void on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result);
+
+  Context& context_;
+  Copies& copies_;
+  DiskCopies& disk_;
+  DiskOperations& operations_;
+  DiskEvictor& evictor_;
+  Scrubber& scrubber_;
+  DiskAdmission admission_;
+
+  std::deque<Hold> repaired_;
+  std::deque<Queued> line_;
+  absl::flat_hash_set<WriteId> in_line_;
+  uint64_t bytes_in_line_ = 0;
+  DiskWindow window_{kWriteBehindDepth, context_.identity.pool_bytes};
+  Time paused_until_;
+  bool is_writing_out_ = false;
+};
+
+}  // namespace poolkv::owner

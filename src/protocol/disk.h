@@ -1,0 +1,32 @@
+// What an owner reports of its disk.
+#pragma once
+
+#include <cstdint>
+
+namespace poolkv::protocol {
+
+enum class DiskState : uint8_t {
+  kNone,
+  kOpening,
+  kWorking,
+  kFailing,   // It has lately given an error or wrong bytes.
+  kStalled,   // An operation is overdue, and no other begins until that has ended.
+  kUnusable,  // For as long as this owner runs. Its log says why.
+};
+
+struct DiskReport {
+  DiskState state = DiskState::kNone;
+  uint64_t size_bytes = 0;
+  uint64_t saved_bytes = 0;
+  uint64_t copies = 0;
+  // These count from the start of the incarnation.
+  uint64_t hits = 0;  // Loads for a reader on any host, or for a repair.
+  uint64_t hit_bytes = 0;
+  uint64_t read_bytes = 0;  // With those for saves and for the scrub.
+  uint64_t written_bytes = 0;
+  uint64_t skipped_bytes = 0;  // Saved here, and not written for lack of budget, speed or room.
+  uint64_t evictions = 0;
+  uint64_t errors = 0;
+};
+
+}  // namespace poolkv::protocol

@@ -1,0 +1,342 @@
+// How copies move between a pool and its disk, and what a bad disk may cost.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class DiskTier : public testing::Test {
+ protected:
+  using DiskState = protocol::DiskState;
+  using Outcome = protocol::WriteOutcome;
+  using Status = protocol::ReadStatus;
+
+  static constexpr GroupId kShard{1};
+  static constexpr uint32_t kSize = 32 * kKiB;
+  static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
+  static constexpr uint64_t kOnADisk = 4 * kInAPool;
+
+  // Of two owners, each holds every value.
+  explicit DiskTier(size_t owners = 2) : rig_(owners, 2s, false, kOnADisk * kSize) {}
+
+  static Digest key(uint64_t number) { return {number, number}; }  // All of one shard.
+
+  Outcome put(uint64_t number, bool pin = false, bool if_absent = false) {
+    protocol::Commit request = rig_.reserve(key(number), kSize).value();
+    request.pin = pin;
+    request.if_absent = if_absent;
+    const auto done = std::get<protocol::WriteDone>(rig_.call(0, request).value());
+    rig_.pass(10ms);
+    return done.outcomes.at(0);
+  }
+
+  void put_more(uint64_t count) {
+    for (; count > 0; --count) {
+      ASSERT_EQ(put(++last_), Outcome::kApplied);
+    }
+    rig_.pass(300ms);
+  }
+
+  protocol::Read request(uint64_t number) const {
+    return {.deadline = rig_.now() + 9s, .budget_bytes = kMiB, .keys = {key(number)}};
+  }
+
+  Status ask(size_t host, const protocol::Read& read) {
+    return std::get<protocol::ReadDone>(rig_.call(host, read).value()).results.at(0).status;
+  }
+
+  bool has(uint64_t number, size_t host = 0) { return is_leased(ask(host, request(number))); }
+
+  uint64_t count_readable() {
+    uint64_t count = 0;
+    for (uint64_t number = 1; number <= last_; ++number) {
+      count += has(number) ? 1 : 0;
+    }
+    return count;
+  }
+
+  void start_erase(uint64_t number) {
+    rig_.request(protocol::Erase{{}, rig_.now() + 5s, {key(number)}});
+    rig_.pass(50ms);
+  }
+
+  void fail_over() {
+    rig_.machine(kShard).follow();
+    rig_.machine(kShard).lead(Term{3}, rig_.now());
+  }
+
+  // Whether the second owner sends the value to a reader that has only a hint of it.
+  bool follows_hint(const protocol::Value& value) {
+    const uint64_t before = rig_.serves();
+    rig_.ask(1, {.source = report(1).incarnation,
+                 .key = value.key,
+                 .value = value.id,
+                 .size = value.size,
+                 .reader = report(0).incarnation,
+                 .delivery = transfer::Delivery::kHinted});
+    rig_.pass(0s);
+    return rig_.serves() > before;
+  }
+
+  protocol::Value value_of(uint64_t number) { return rig_.drive(0).row_of(key(number))->value; }
+  bool is_in_memory(WriteId value, size_t host = 0) {
+    return rig_.owner(host).copies().is_saved_in_memory(value);
+  }
+  protocol::OwnerReport report(size_t host = 0) { return rig_.owner(host).report(rig_.now()); }
+
+  Rig rig_;
+  uint64_t last_ = 0;
+};
+
+TEST_F(DiskTier, ValuesLeaveMemoryWithoutACommitAndComeBackWhenRead) {
+  put_more(3 * kInAPool);
+  const WriteId first = value_of(1).id;
+  EXPECT_FALSE(is_in_memory(first));
+  const uint64_t pulls = rig_.pulls();
+
+  EXPECT_EQ(ask(0, request(1)), Status::kFetched);
+  EXPECT_TRUE(is_in_memory(first));
+  EXPECT_EQ(ask(0, request(1)), Status::kLocal);
+  EXPECT_EQ(report().disk->hits, 1);
+
+  EXPECT_EQ(count_readable(), last_);
+  EXPECT_EQ(rig_.pulls(), pulls);
+  EXPECT_EQ(report().evictions + report().disowned_copies, 0);
+  EXPECT_EQ(report().disk->written_bytes / kSize, last_) << "each is written once";
+}
+
+TEST_F(DiskTier, AFullDiskEvictsWhatWasUsedLeastLately) {
+  put_more(3 * kInAPool);
+  ASSERT_TRUE(has(1, /*host=*/1));
+  put_more(2 * kInAPool);
+
+  EXPECT_TRUE(has(1));
+  EXPECT_EQ(ask(0, request(2)), Status::kMissing);
+  EXPECT_GT(count_readable(), kOnADisk * 9 / 10);
+  EXPECT_EQ(report().disowned_copies, 0) << "no record has outlived its copy";
+}
+
+TEST_F(DiskTier, AnEvictionThatAFailoverHasLostIsAskedForAgain) {
+  put_more(kOnADisk);
+  const owner::DiskCopies& disk = rig_.owner(0).copies().disk();
+  while (disk.evicting().empty()) {
+    put(++last_);
+  }
+  fail_over();
+  rig_.pass(2s);
+  EXPECT_TRUE(disk.evicting().empty());
+}
+
+TEST_F(DiskTier, TheRowsOfValuesThatHaveEndedAreCleared) {
+  put_more(2 * kInAPool);
+  start_erase(1);
+  EXPECT_EQ(rig_.drive(1).row_of(key(1)), nullptr);
+
+  rig_.drive(1).set_hanging(true);
+  put_more(1);
+  start_erase(last_);
+  rig_.drive(1).set_hanging(false);
+  rig_.pass(50ms);
+  EXPECT_EQ(rig_.drive(1).row_of(key(last_)), nullptr) << "it ended while it was being written";
+
+  rig_.call(0, protocol::Clear{{}, rig_.now() + 5s});
+  EXPECT_EQ(count_readable(), 0);
+  rig_.pass(1s);
+  EXPECT_TRUE(rig_.drive(1).rows().empty());
+}
+
+TEST_F(DiskTier, AHintOfAnOverwrittenValueIsDeclined) {
+  put_more(2 * kInAPool);
+  EXPECT_TRUE(follows_hint(value_of(2)));
+  const protocol::Value old = value_of(1);
+  ASSERT_EQ(put(1), Outcome::kApplied);
+  EXPECT_FALSE(follows_hint(old));
+}
+
+TEST_F(DiskTier, AHintOfAClearedValueIsDeclinedBeforeItsRowIsSwept) {
+  put_more(2 * kInAPool);
+  const protocol::Value old = value_of(1);
+  rig_.request(protocol::Clear{{}, rig_.now() + 5s});
+  while (!rig_.owner(1).copies().has_cleared()) {
+    rig_.pass(1ms);
+  }
+  ASSERT_NE(rig_.drive(1).row_of(old.key), nullptr);
+  EXPECT_FALSE(follows_hint(old));
+}
+
+TEST_F(DiskTier, AHintOfAValueWhoseEndWasMissedIsDeclined) {
+  put_more(2 * kInAPool);
+  const protocol::Value old = value_of(1);
+  rig_.set_latency(1, 1h);
+  fail_over();
+  rig_.pass(50ms);
+  start_erase(1);
+  rig_.set_latency(1, 0s);
+  rig_.pass(0s);
+  ASSERT_TRUE(rig_.owner(1).links().can_ask(kShard));
+  ASSERT_NE(rig_.drive(1).row_of(old.key), nullptr);
+  EXPECT_FALSE(follows_hint(old));
+
+  rig_.pass(1s);
+  EXPECT_EQ(rig_.drive(1).row_of(old.key), nullptr);
+  EXPECT_TRUE(follows_hint(value_of(2)));
+  EXPECT_EQ(rig_.owner(1).links().traffic().requests[owner::MasterTraffic::kAudit], 1)
+      << "the sums bear out all the others";
+}
+
+TEST_F(DiskTier, WrongBytesAreNeverServedAndTheCopyIsRepaired) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).damage(value_of(1).id);
+  const uint64_t pulls = rig_.pulls();
+
+  EXPECT_TRUE(has(1));
+  EXPECT_EQ(rig_.pulls(), pulls + 1) << "from the other holder";
+  EXPECT_EQ(report().disk->state, DiskState::kFailing);
+  EXPECT_EQ(report().disowned_copies, 1);
+  rig_.pass(5s);
+  EXPECT_NE(rig_.drive(0).row_of(key(1)), nullptr);
+}
+
+TEST_F(DiskTier, TheScrubFindsABadCopyThatNobodyReads) {
+  put_more(2 * kInAPool);
+  const WriteId first = value_of(1).id;
+  rig_.drive(0).damage(first);
+  rig_.pass(40s);
+  rig_.drive(1).damage(first);
+  EXPECT_TRUE(has(1, /*host=*/1));
+}
+
+TEST_F(DiskTier, ABadCopyInOneTierIsNotDisownedWhileTheOtherIsGood) {
+  put_more(1);
+  const protocol::Value value = value_of(1);
+  rig_.fail_checks(0, 1);
+  rig_.request(protocol::Damaged{rig_.owner(0).copies().peek(value.id)->slot});
+  rig_.pass(0s);
+  ASSERT_FALSE(is_in_memory(value.id));
+  EXPECT_TRUE(has(1));
+
+  rig_.drive(0).damage(value.id);
+  rig_.pass(20s);
+  EXPECT_EQ(report().damaged_copies, 2);
+  EXPECT_EQ(report().disowned_copies, 0);
+}
+
+TEST_F(DiskTier, ASaveCountsOnACopyOnlyOnceItHasBeenRead) {
+  put_more(2 * kInAPool);
+  EXPECT_EQ(put(1, false, /*if_absent=*/true), Outcome::kAlreadyThere);
+
+  const WriteId bad = value_of(2).id;
+  rig_.drive(0).damage(bad);
+  rig_.drive(1).damage(bad);
+  EXPECT_EQ(put(2, false, /*if_absent=*/true), Outcome::kApplied);
+}
+
+TEST_F(DiskTier, PinsAreKeptInBothTiers) {
+  rig_.drive(0).set_failing(true);
+  ASSERT_EQ(put(++last_, /*pin=*/true), Outcome::kApplied);
+  rig_.drive(0).set_failing(false);
+  rig_.pass(2s);
+  put_more(2 * kInAPool);
+  ASSERT_EQ(put(2, /*pin=*/true, /*if_absent=*/true), Outcome::kAlreadyThere);
+  put_more(2 * kOnADisk);
+
+  for (const uint64_t number : {1, 2}) {
+    ASSERT_NE(rig_.drive(0).row_of(key(number)), nullptr);
+    EXPECT_TRUE(is_in_memory(value_of(number).id));
+  }
+}
+
+TEST_F(DiskTier, NoPutWaitsForADiskThatHangs) {
+  rig_.drive(0).set_hanging(true);
+  rig_.drive(1).set_hanging(true);
+  const Time began = rig_.now();
+  put_more(3 * kInAPool);
+
+  EXPECT_EQ(rig_.now() - began, last_ * 10ms + 300ms) << "only the test's own pauses";
+  EXPECT_EQ(report().disk->state, DiskState::kStalled);
+  EXPECT_GT(count_readable(), kInAPool / 2);
+  EXPECT_EQ(report().disowned_copies, 0) << "the others were evicted";
+}
+
+TEST_F(DiskTier, AnOverdueLoadLetsGoOfThePoolAndTurnsToAnotherHolder) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_hanging(true);
+  EXPECT_TRUE(has(1));
+  EXPECT_EQ(rig_.drive(0).operations_on_pool(), 0);
+
+  rig_.drive(0).set_hanging(false);
+  rig_.pass(50ms);
+  EXPECT_EQ(report().disk->state, DiskState::kWorking);
+  EXPECT_EQ(report().disowned_copies, 0);
+}
+
+TEST_F(DiskTier, ADiskThatHangsForLongGivesUpOnlyWhatIsWanted) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_hanging(true);
+  rig_.drive(1).set_hanging(true);
+  put_more(1);
+  rig_.pass(6s);
+
+  EXPECT_EQ(put(1, false, /*if_absent=*/true), Outcome::kApplied);
+  EXPECT_EQ(ask(0, request(2)), Status::kMissing);
+  rig_.drive(0).set_hanging(false);
+  rig_.pass(50ms);
+  EXPECT_EQ(count_readable(), last_ - 1);
+  EXPECT_EQ(ask(0, request(2)), Status::kMissing);
+}
+
+TEST_F(DiskTier, ThePagesOfAnOverdueWriteStayTakenUntilItEnds) {
+  const owner::DiskCopies& disk = rig_.owner(0).copies().disk();
+  const uint32_t before = disk.free_pages();
+  rig_.drive(0).set_hanging(true);
+  put_more(1);
+  rig_.pass(3s);
+  EXPECT_EQ(disk.free_pages(), before - owner::disk_pages_for(kSize));
+
+  rig_.drive(0).set_hanging(false);
+  rig_.pass(50ms);
+  EXPECT_EQ(disk.free_pages(), before);
+}
+
+TEST_F(DiskTier, UnderAWriteLimitTheHoldersWriteTheSameValues) {
+  constexpr uint64_t kLimit = 2 * kSize;
+  rig_.owner(0).set_disk_write_limit(kLimit);
+  rig_.owner(1).set_disk_write_limit(kLimit);
+  const Time began = rig_.now();
+  put_more(kOnADisk);
+
+  const protocol::DiskReport disk = *report().disk;
+  EXPECT_LE(disk.written_bytes, kLimit * in_seconds(rig_.now() - began + owner::kDiskWriteBurst));
+  EXPECT_EQ((disk.written_bytes + disk.skipped_bytes) / kSize, last_);
+  const auto is_on_both = [&](const owner::DiskRow& row) {
+    return rig_.drive(1).row_of(row.value.key) != nullptr;
+  };
+  EXPECT_GT(std::ranges::count_if(rig_.drive(0).rows(), is_on_both), disk.copies * 9 / 10);
+
+  ASSERT_TRUE(has(last_));
+  rig_.pass(300ms);
+  EXPECT_NE(rig_.drive(1).row_of(key(last_)), nullptr) << "what is read again comes first";
+}
+
+class DiskTierOfThree : public DiskTier {
+ protected:
+  DiskTierOfThree() : DiskTier(3) {}
+};
+
+TEST_F(DiskTierOfThree, AnOwnerThatComesBackEmptyIsRepairedFromDisksAndNothingIsEvicted) {
+  put_more(3 * kInAPool);
+  rig_.drive(1) = MemoryDrive(kOnADisk * kSize);
+  rig_.restart(1);
+  rig_.pass(20s);
+
+  uint64_t copies = 0;
+  for (const size_t host : {0, 1, 2}) {
+    copies += report(host).disk->copies;
+  }
+  EXPECT_EQ(copies, 2 * (last_ + 1)) << "with the rig's own value";
+  EXPECT_EQ(count_readable(), last_);
+}
+
+}  // namespace
+}  // namespace poolkv

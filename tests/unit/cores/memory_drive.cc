@@ -1,0 +1,75 @@
+#include "unit/cores/memory_drive.h"
+
+namespace poolkv {
+
+using owner::DiskOpId;
+using owner::DiskResult;
+using owner::DiskRow;
+
+bool MemoryDrive::work_for(owner::Owner& core, Time now) {
+  if (hangs_ || (under_way_.empty() && !is_opening_)) {
+    return false;
+  }
+  if (std::exchange(is_opening_, false)) {
+    core.on_disk_opened(owner::DiskContents{label_, {rows_.rbegin(), rows_.rend()}}, now);
+  }
+  for (const Operation& operation : std::exchange(under_way_, {})) {
+    core.on_disk_done({operation.id, fails_ ? DiskResult::kFailed : operation.run()}, now);
+  }
+  return true;
+}
+
+void MemoryDrive::detach() {
+  under_way_.clear();
+  is_opening_ = false;
+}
+
+const DiskRow* MemoryDrive::row_of(const Digest& key) const {
+  const auto found =
+      std::ranges::find(rows_, key, [](const DiskRow& row) { return row.value.key; });
+  return found != rows_.end() ? &*found : nullptr;
+}
+
+size_t MemoryDrive::operations_on_pool() const {
+  return std::ranges::count(under_way_, true, &Operation::uses_pool);
+}
+
+void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
+  const auto run = [this, row] {
+    for (const owner::PageRun pages : row.runs) {
+      std::ranges::fill(values_in(pages), row.value.id);
+    }
+    clear(row.id);
+    rows_.push_back(row);
+    return DiskResult::kDone;
+  };
+  under_way_.push_back({id, /*uses_pool=*/true, run});
+}
+
+void MemoryDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) {
+  const auto run = [this, row] {
+    const auto is_right = [&](owner::PageRun pages) {
+      return std::ranges::count(values_in(pages), row.value.id) == pages.count;
+    };
+    return std::ranges::all_of(row.runs, is_right) ? DiskResult::kDone : DiskResult::kMismatch;
+  };
+  under_way_.push_back({id, into.has_value(), run});
+}
+
+void MemoryDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
+  const auto run = [this, label] {
+    label_ = label;
+    return DiskResult::kDone;
+  };
+  under_way_.push_back({id, /*uses_pool=*/false, run});
+}
+
+void MemoryDrive::clear(owner::DiskRowId row) {
+  std::erase_if(rows_, [&](const DiskRow& each) { return each.id == row; });
+}
+
+void MemoryDrive::abandon(DiskOpId id) {
+  std::ranges::find(under_way_, id, &Operation::id)->uses_pool = false;
+}
+
+}  // namespace poolkv

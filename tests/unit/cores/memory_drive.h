@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+
+#include "owner/core/owner.h"
+
+namespace poolkv {
+
+// A drive with no bytes: each page only remembers whose it is. It outlives its owners.
+class MemoryDrive : public owner::Drive {
+ public:
+  explicit MemoryDrive(uint64_t bytes) : values_by_page_(bytes / owner::kDiskPageBytes) {}
+
+  // Ends the operations that it has been given. False if there were none, or it hangs.
+  bool work_for(owner::Owner& core, Time now);
+  // Its owner has ended, and with it all that was under way.
+  void detach();
+
+  void set_hanging(bool hangs) { hangs_ = hangs; }
+  void set_failing(bool fails) { fails_ = fails; }
+  void damage(WriteId value) { std::ranges::replace(values_by_page_, value, WriteId{}); }
+
+  owner::DiskLabel& label() { return label_; }
+  const std::vector<owner::DiskRow>& rows() const { return rows_; }  // The newest is last.
+  const owner::DiskRow* row_of(const Digest& key) const;
+  size_t operations_on_pool() const;
+
+  uint32_t pages() const override { return values_by_page_.size(); }
+  void open() override { is_opening_ = true; }
+  void write(owner::DiskOpId id, const owner::DiskRow& row, Extent from) override;
+  void read(owner::DiskOpId id, const owner::DiskRow& row, std::optional<Extent> into) override;
+  void sync(owner::DiskOpId id, const owner::DiskLabel& label) override;
+  void clear(owner::DiskRowId row) override;
+  void abandon(owner::DiskOpId id) override;
+
+ private:
+  struct Operation {
+    owner::DiskOpId id{};
+    bool uses_pool = false;
+    std::function<owner::DiskResult()> run;
+  };
+
+  std::span<WriteId> values_in(owner::PageRun run) {
+    return std::span(values_by_page_).subspan(run.first, run.count);
+  }
+
+  std::vector<WriteId> values_by_page_;
+  std::vector<owner::DiskRow> rows_;
+  owner::DiskLabel label_;
+  std::vector<Operation> under_way_;
+  bool is_opening_ = false;
+  bool hangs_ = false;
+  bool fails_ = false;
+};
+
+}  // namespace poolkv
