@@ -4,8 +4,8 @@ if(POOLKV_SANITIZE STREQUAL "thread")
 endif()
 
 add_executable(poolkv-sim backups.cc clears.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
-                          master_process.cc
-                          nemesis.cc network.cc
+                          disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc
+                          master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
                           quotas.cc simulation.cc upgrade.cc worker.cc world.cc zones.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
@@ -46,6 +46,12 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
+  foreach(safeguard check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
+                    hold-busy-pages drop-only-written evict-disk-by-commit scrub-disk)
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --disks --seeds 5000)
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
   add_test(NAME sim_without_keep-observed-commits COMMAND poolkv-sim --kept-pools --backups --seeds 500)
   set_tests_properties(sim_without_keep-observed-commits PROPERTIES LABELS sabotage
                        ENVIRONMENT POOLKV_WITHOUT=keep-observed-commits)
@@ -68,4 +74,5 @@ else()
   add_test(NAME sim_clears_kept_pools COMMAND poolkv-sim --clears --kept-pools --seeds 100)
   add_test(NAME sim_clears_upgrade COMMAND poolkv-sim --clears --upgrade --seeds 20)
   add_test(NAME sim_clears_backups COMMAND poolkv-sim --clears --backups --seeds 20)
+  add_test(NAME sim_disks COMMAND poolkv-sim --disks --seeds 200)
 endif()

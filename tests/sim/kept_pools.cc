@@ -53,7 +53,7 @@ void Nemesis::spoil_kept_pool() {
   OwnerProcess& owner = any_owner();
   const bool is_reboot = world_.chance(0.5);
   if (is_reboot) {
-    owner.kill_with_pool();
+    owner.lose_power();
   } else {
     owner.kill();
     owner.keeper().damage_table();

@@ -36,6 +36,10 @@ struct Options {
   // repair, which the usual faults are there to provoke. Turn it on after a change to an owner's
   // copies or to the roster. See journal/heirs.md.
   bool kept_pools = false;
+  // Gives the owners disks, which fail too, in any of the runs above. Off, since values then seldom
+  // leave a pool by a commit. Turn it on after a change to an owner's copies. See
+  // journal/disk-tests.md.
+  bool disks = false;
   // Adds the loss of a zone to the usual run. Off, since its fleets are larger and slower to run.
   // Turn it on after a change to placement or repair. See journal/zones.md.
   bool zones = false;
@@ -84,13 +88,14 @@ class Campaign {
     std::printf("%" PRIu64 " direct reads, %" PRIu64 " of them by a hint\n", total_.direct_reads,
                 total_.hinted_reads);
     std::printf("%" PRIu64 " copies were reclaimed\n", total_.reclaims);
+    std::printf("%" PRIu64 " were loaded from disks\n", total_.disk_loads);
     std::printf("%" PRIu64 " clears were acknowledged\n", total_.clears);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         !options_.backups &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
          total_.streamed == 0 || (options_.kept_pools && total_.reclaims == 0) ||
-         (options_.clears && total_.clears == 0) || total_.hinted_reads == 0 ||
-         total_.hinted_reads == total_.direct_reads)) {
+         (options_.disks && total_.disk_loads == 0) || (options_.clears && total_.clears == 0) ||
+         total_.hinted_reads == 0 || total_.hinted_reads == total_.direct_reads)) {
       std::printf("so many seeds should have had some of each\n");
       return false;
     }
@@ -126,14 +131,16 @@ class Campaign {
 
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
-    const Format founded_in = options_.upgrade ? kOldestFormat : kNewestFormat;
-    Simulation simulation(seed, options_.verbose, options_.backups, founded_in, options_.kept_pools,
-                          options_.zones);
+    const Simulation::Kind kind{.is_for_backups = options_.backups,
+                                .founded_in = options_.upgrade ? kOldestFormat : kNewestFormat,
+                                .keeps_pools = options_.kept_pools,
+                                .has_disks = options_.disks,
+                                .has_zones = options_.zones};
+    Simulation simulation(seed, options_.verbose, kind);
     const World& world = play(simulation);
     std::string failure = world.failure();
     if (failure.empty() && seed % kReplayEvery == 0) {
-      Simulation replay(seed, false, options_.backups, founded_in, options_.kept_pools,
-                        options_.zones);
+      Simulation replay(seed, false, kind);
       failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
@@ -168,6 +175,7 @@ int main(int argc, char** argv) {
   app.add_flag("--backups", options.backups,
                "Restore backups that can elect, in place of any fault");
   app.add_flag("--kept-pools", options.kept_pools, "Let the pools outlive their owners");
+  app.add_flag("--disks", options.disks, "Give the owners disks");
   app.add_flag("--quotas", options.quotas, "Set quotas, and begin with a flood");
   app.add_flag("--zones", options.zones, "Put the owners in zones, and lose one");
   app.add_flag("--clears", options.clears, "Use two namespaces, and clear them");

@@ -84,6 +84,9 @@ void Nemesis::strike() {
   if (cluster_.keeps_pools && world_.chance(0.4)) {
     strike_at_kept_pools();
   }
+  while (cluster_.has_disks && world_.chance(0.5)) {
+    strike_at_owner_disks();
+  }
   world_.after(world_.between(0ms, 2 * *mean_gap_), [this] { strike(); });
 }
 

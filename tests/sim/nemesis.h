@@ -81,6 +81,14 @@ class Nemesis {
   void crash_in_a_loop();
   void spoil_kept_pool();
 
+  // disk_faults.cc
+  void strike_at_owner_disks();
+  void hinder_drive(OwnerProcess& owner);
+  void flip_bits(OwnerProcess& owner);
+  void cut_power(OwnerProcess& owner);
+  void cut_power_of_all_owners();
+  void swap_drive(OwnerProcess& owner);
+
   Cluster& cluster_;
   World& world_;
   std::deque<Worker>& workers_;
@@ -88,6 +96,7 @@ class Nemesis {
   std::optional<Duration> mean_gap_;
   std::map<uint64_t, Action> undos_;
   std::map<std::string, consensus::MemoryDisk> backups_;
+  std::map<std::string, DiskImage> drive_backups_;
   std::set<std::string> spoiled_;   // And not yet caught up.
   std::set<std::string> given_up_;  // By an order to recover, until every master has caught up.
   bool is_twin_busy_ = false;       // With a fault of several steps.

@@ -193,7 +193,8 @@ void Oracle::on_disowned(const protocol::Disown& disown, const protocol::Record&
   ++world_.tally.disowns;
   world_.log(name_of(disown.key) + " is disowned by " + std::to_string(raw(disown.id.writer)));
   const auto damage = damages_.find({{fleet(), disown.id.writer}, record.value.checksum});
-  world_.require(damage != damages_.end(), "a holder came off a record, with no harm to its copy");
+  world_.require(may_lack({fleet(), disown.id.writer}, record.value),
+                 "a holder came off a record, with no harm to its copy");
   if (damage != damages_.end()) {
     damages_.erase(damage);
   }
@@ -205,7 +206,9 @@ void Oracle::on_damaged(Member owner, const protocol::Value& value) {
 }
 
 bool Oracle::may_lack(Member owner, const protocol::Value& value) const {
-  return damages_.contains({owner, value.checksum});
+  const auto identity = identities_.find(owner.incarnation);
+  return damages_.contains({owner, value.checksum}) ||
+         (identity != identities_.end() && was_harmed_on_disk(identity->second.name, value));
 }
 
 uint32_t Oracle::checksum_if_mended(ByteSpan bytes) {

@@ -51,6 +51,13 @@ class Oracle {
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
   void on_damaged(Member owner, const protocol::Value& value);
+  // The same on the owner's disk. That outlasts a run, and so does the excuse.
+  void on_disk_harmed(const std::string& owner, const protocol::Value& value) {
+    harmed_on_disks_.emplace(owner, value.checksum);
+  }
+  bool was_harmed_on_disk(const std::string& owner, const protocol::Value& value) const {
+    return harmed_on_disks_.contains({owner, value.checksum});
+  }
   bool may_lack(Member owner, const protocol::Value& value) const;
   // Whether these are the bytes of a copy that the nemesis has rotted.
   bool is_rotten(ByteSpan bytes) const;
@@ -158,6 +165,7 @@ class Oracle {
   // That no Disown has answered yet. By checksum, since a put may go on under another id.
   std::multiset<std::pair<Member, uint32_t>> damages_;
   std::set<uint32_t> damaged_checksums_;
+  std::set<std::pair<std::string, uint32_t>> harmed_on_disks_;
   master::FleetState fleet_;
   std::map<Incarnation, protocol::OwnerIdentity> identities_;
   std::map<Incarnation, protocol::PoolId> pools_;

@@ -24,7 +24,21 @@ OwnerProcess::OwnerProcess(Cluster& cluster, const std::string& name, std::strin
       cluster_(cluster),
       identity_{name, std::move(machine), name, pool_bytes} {}
 
+uint64_t OwnerProcess::saved_bytes() const {
+  const owner::Copies& copies = core_->copies();
+  uint64_t bytes = core_->report(clock()).saved_bytes;
+  for (const owner::DiskCopy& copy : copies.disk().by_row()) {
+    const protocol::Value& value = copy.row.value;
+    bytes += copy.is_saved() && !copies.is_saved_in_memory(value.id) ? value.size : 0;
+  }
+  return bytes;
+}
+
 bool OwnerProcess::has(const protocol::Value& value) const {
+  if (const owner::Copies& copies = core_->copies();
+      copies.is_on_disk(value.id) && drive_->image().is_intact(copies.disk().find(value.id)->row)) {
+    return true;
+  }
   const owner::Copy* copy = core_->copies().peek(value.id);
   return copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum;
 }
@@ -138,8 +152,18 @@ owner::Environment OwnerProcess::take_pool() {
 }
 
 void OwnerProcess::kill_with_pool() {
+  lose_power();
+  if (drive_) {
+    drive_->replace({});
+  }
+}
+
+void OwnerProcess::lose_power() {
   kill();
   keeper_.drop_pool();
+  if (drive_) {
+    drive_->lose_power();
+  }
 }
 
 void OwnerProcess::announce_restart() {
@@ -156,6 +180,7 @@ void OwnerProcess::stop_when_allowed() {
 
 void OwnerProcess::on_start() {
   owner::Environment environment = take_pool();
+  environment.drive = drive_.get();
   owner::FleetSelector::Addresses founders;
   for (size_t index = 0; index < cluster_.founders; ++index) {
     founders.insert(cluster_.masters[index]->name());
@@ -171,6 +196,9 @@ void OwnerProcess::on_start() {
   if (world_.chance(0.75)) {  // So that quorum reads are not rare.
     core_->set_least_hedge_delay(500us);
   }
+  if (drive_ && world_.chance(0.2)) {
+    core_->set_disk_write_limit(4 * kKiB);
+  }
   for (MasterProcess* master : cluster_.master_hosts()) {
     dial(*master);
   }
@@ -181,6 +209,9 @@ void OwnerProcess::on_kill() {
     link.second->break_off();
   }
   core_.reset();
+  if (drive_) {
+    drive_->on_kill();
+  }
   member_ = {};
   workers_.clear();
   for (const WorkerId worker : std::exchange(dead_workers_, {})) {

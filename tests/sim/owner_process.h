@@ -3,6 +3,7 @@
 #include "owner/core/owner.h"
 #include "sim/cluster.h"
 #include "sim/keeper.h"
+#include "sim/owner_drive.h"
 
 namespace poolkv::sim {
 
@@ -40,6 +41,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   owner::Owner& core() { return *core_; }
   const std::shared_ptr<MemoryPool>& pool() const { return pool_; }
 
+  uint64_t saved_bytes() const;  // In memory, on the disk, or both.
   // Whether the value's exact bytes are here.
   bool has(const protocol::Value& value) const;
   // Tells the oracle which of the key's values have a good copy here. It hears of later ones too.
@@ -57,10 +59,14 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void dial(MasterProcess& master);
 
   Keeper& keeper() { return keeper_; }
-  // As a reboot or `--fresh` does: the next run has an empty pool, and has seen nothing.
+  // As `--fresh` does: the next run has an empty pool and disk, and has seen nothing.
   void kill_with_pool();
+  void lose_power();
   // It ends by itself when its core says so, unless it would have to drain.
   void announce_restart();
+
+  void add_drive(uint64_t bytes) { drive_ = std::make_unique<OwnerDrive>(cluster_, *this, bytes); }
+  OwnerDrive* drive() const { return drive_.get(); }  // Null if it has none.
 
   // A worker's socket. It must have been attached in this run.
   void attach(WorkerId worker, Receive receive, Borrow borrow) {
@@ -135,6 +141,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   Oracle::Member member_;
   Keeper keeper_{world_, identity_.pool_bytes, cluster_.settings.shards};
   std::shared_ptr<MemoryPool> pool_;
+  std::unique_ptr<OwnerDrive> drive_;
   std::optional<owner::Owner> core_;
   protocol::CheckInReply successor_;  // For the next run.
 

@@ -7,7 +7,6 @@ namespace poolkv::sim {
 namespace {
 
 constexpr Duration kTimeToHeal = 40s;
-constexpr Duration kCalmTimeout = 5s;
 constexpr Duration kTimeToGiveWay = 5s;
 
 protocol::Settings draw_settings(World& world, bool outlives_any_minority) {
@@ -48,10 +47,9 @@ bool counts_on_a_lost_disk(const std::vector<MasterProcess*>& members) {
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in,
-                       bool keeps_pools, bool has_zones)
+Simulation::Simulation(uint64_t seed, bool verbose, const Kind& kind)
     : world_(seed),
-      settings_(draw_settings(world_, is_for_backups)),
+      settings_(draw_settings(world_, kind.is_for_backups)),
       oracle_(
           world_, settings_.replicas,
           [this](Incarnation owner) { return running_as(owner) == nullptr; },
@@ -59,16 +57,17 @@ Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format 
             return std::ranges::find(owners_, owner, &Process::name)->keeper().pool_id();
           }) {
   world_.verbose = verbose;
-  cluster_.keeps_pools = keeps_pools;
+  cluster_.keeps_pools = kind.keeps_pools;
+  cluster_.has_disks = kind.has_disks;
   // Some of these fleets stay under one leader, and the others outgrow it as their owners join.
   cluster_.spread_from = seed % 4 == 0 ? 4 + world_.random.below(3) : 0;
-  if (is_for_backups) {
-    found_masters(world_.chance(0.7) ? 1 : 3, founded_in);
+  if (kind.is_for_backups) {
+    found_masters(world_.chance(0.7) ? 1 : 3, kind.founded_in);
   } else {
-    found_masters(world_.chance(0.8) ? 3 : 5, founded_in);
+    found_masters(world_.chance(0.8) ? 3 : 5, kind.founded_in);
     add_standbys();
   }
-  if (has_zones) {
+  if (kind.has_zones) {
     cluster_.zones = 2 + world_.random.below(2);
     add_owners(cluster_.zones * std::max<size_t>(settings_.replicas, 2));
   } else {
@@ -83,6 +82,9 @@ const World& Simulation::run() {
   watch_fences();
   count_quorum_reads();
   operator_.look_after_retired_disks();
+  if (cluster_.has_disks && world_.chance(0.8)) {
+    fill_disks();
+  }
   set_traffic(true);
   world_.run_for(world_.between(0s, 2s));
   nemesis_.start(world_.between(200ms, 1500ms));
@@ -103,6 +105,9 @@ const World& Simulation::run() {
   }
   if (cluster_.keeps_pools && world_.chance(0.5)) {
     restart_with_pools();
+  }
+  if (cluster_.has_disks && world_.chance(0.2)) {
+    outlast_a_hung_disk();
   }
   if (world_.chance(0.25)) {
     drain_all_but_one();
@@ -170,6 +175,9 @@ OwnerProcess& Simulation::add_owner(size_t machine) {
   cluster_.owners.push_back(&owner);
   if (cluster_.zones > 0) {
     owner.set_zone("zone " + std::to_string(machine % cluster_.zones));
+  }
+  if (cluster_.has_disks && (owners_.size() == 1 || world_.chance(0.9))) {
+    owner.add_drive((32 + world_.random.below(world_.chance(0.5) ? 300 : 900)) * kKiB);
   }
   owner.start();
   workers_.emplace_back(cluster_, owner, keys_);
@@ -324,8 +332,11 @@ std::string Simulation::what_is_unhealed() {
     if (owner.has_rotten_copy()) {
       return owner.name() + " keeps a copy that has rotted";
     }
-    if (report.passing_bytes > 0 || report.saved_bytes != named_bytes[owner.incarnation()]) {
+    if (report.passing_bytes > 0 || owner.saved_bytes() != named_bytes[owner.incarnation()]) {
       return owner.name() + " keeps bytes that no record names";
+    }
+    if (std::string ailment = what_ails_the_disk_of(owner); !ailment.empty()) {
+      return ailment;
     }
     named_bytes.erase(owner.incarnation());
   }
@@ -382,11 +393,15 @@ void Simulation::log_the_masters() const {
   }
 }
 
-void Simulation::await_success(Worker& worker, const std::string& call) {
+void Simulation::await_idle(const Worker& worker) {
   for (const Duration end = world_.now() + 2 * kCalmTimeout;
        !worker.is_idle() && world_.now() < end;) {
     world_.run_for(2ms);
   }
+}
+
+void Simulation::await_success(Worker& worker, const std::string& call) {
+  await_idle(worker);
   world_.require(worker.succeeded(), "after healing, " + call + " failed");
 }
 

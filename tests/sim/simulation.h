@@ -7,9 +7,15 @@ namespace poolkv::sim {
 // One run: a cluster of a random shape takes traffic and faults, heals, and is then emptied.
 class Simulation {
  public:
-  // For backups, it has few founders, and nobody stands by.
-  Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in, bool keeps_pools,
-             bool has_zones);
+  struct Kind {
+    bool is_for_backups = false;  // It then has few founders, and nobody stands by.
+    Format founded_in = kNewestFormat;
+    bool keeps_pools = false;
+    bool has_disks = false;
+    bool has_zones = false;
+  };
+
+  Simulation(uint64_t seed, bool verbose, const Kind& kind);
 
   void add_tenant() { cluster_.has_tenant = true; }  // Before any of the runs.
 
@@ -25,6 +31,8 @@ class Simulation {
   const World& run_with_quotas();
 
  private:
+  static constexpr Duration kCalmTimeout = 5s;
+
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
   using TermSpans =
       std::map<std::pair<size_t, GroupId>, TermSpan>;  // The newest, by master and group.
@@ -46,6 +54,7 @@ class Simulation {
   std::string what_has_leaked();
   void await(const std::function<std::string()>& what_is_wrong);
   void log_the_masters() const;
+  void await_idle(const Worker& worker);
   void await_success(Worker& worker, const std::string& call);
   void serve_without_a_master();
   void end_late_drains();
@@ -68,6 +77,11 @@ class Simulation {
   void restart_with_pools();
   void restart_owners_in_turn();
   void crash_all_owners();
+
+  // disk_scenes.cc
+  void fill_disks();
+  std::string what_ails_the_disk_of(OwnerProcess& owner);
+  void outlast_a_hung_disk();
 
   // power_cuts.cc
   void cut_the_power();

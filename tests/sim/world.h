@@ -20,6 +20,7 @@ struct Tally {
   uint64_t repairs = 0;
   uint64_t disowns = 0;
   uint64_t reclaims = 0;
+  uint64_t disk_loads = 0;
   uint64_t clears = 0;
   uint64_t foundings = 0;
   uint64_t quorum_reads = 0;
@@ -39,6 +40,7 @@ struct Tally {
     repairs += other.repairs;
     disowns += other.disowns;
     reclaims += other.reclaims;
+    disk_loads += other.disk_loads;
     clears += other.clears;
     foundings += other.foundings;
     quorum_reads += other.quorum_reads;

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "owner/core/disk/drive.h"
+#include "sim/world.h"
+
+namespace poolkv::sim {
+
+std::vector<uint32_t> pages_of(const owner::DiskRow& row);
+// Stands for the real hash. No two values of one run have the same checksum.
+owner::DiskHash hash_of(WriteId value, ByteSpan bytes);
+
+// What is on an owner's disk at one moment. Pages are shared and never changed, so a copy is cheap.
+struct DiskImage {
+  struct Row {
+    uint64_t label_id = 0;
+    uint64_t sequence = 0;
+    owner::DiskRow row;
+  };
+
+  owner::DiskLabel label;
+  owner::DiskLabel label_before;
+  std::map<owner::DiskRowId, Row> rows;
+  std::vector<std::shared_ptr<const Bytes>> pages;  // Null until it is written.
+
+  owner::DiskContents contents() const;
+  Bytes bytes_of(const owner::DiskRow& row) const;
+  bool is_intact(const owner::DiskRow& row) const;
+
+  void set_label(const owner::DiskLabel& next) { label_before = std::exchange(label, next); }
+  void damage_label();
+  void flip_bit(uint32_t page, World& world);
+  // As a power loss does: of the changes up to `later`, any are kept, lost or torn.
+  void take_part_of(const DiskImage& later, World& world);
+};
+
+}  // namespace poolkv::sim

@@ -1,0 +1,247 @@
+#include "sim/owner_drive.h"
+
+#include "base/checksum.h"
+#include "owner/core/disk/tuning.h"
+#include "sim/owner_process.h"
+
+namespace poolkv::sim {
+
+using owner::DiskOpId;
+using owner::DiskResult;
+using owner::DiskRow;
+
+namespace {
+
+constexpr Duration kLookAgainWhileHung = 50ms;
+// By a clock that runs fast.
+constexpr Duration kSoonestHang = (owner::kDiskTimeout + owner::kDiskHangsAfter) * 19 / 20;
+
+bool overlap(const DiskRow& one, const DiskRow& other) {
+  const std::vector<uint32_t> pages = pages_of(one);
+  return one.id == other.id || std::ranges::find_first_of(pages, pages_of(other)) != pages.end();
+}
+
+}  // namespace
+
+OwnerDrive::OwnerDrive(Cluster& cluster, OwnerProcess& owner, uint64_t bytes)
+    : cluster_(cluster),
+      world_(cluster.world),
+      owner_(owner),
+      pages_(static_cast<uint32_t>(bytes / owner::kDiskPageBytes)) {
+  replace({});
+}
+
+void OwnerDrive::on_kill() {
+  under_way_.clear();
+  clears_.clear();
+  sync_.reset();
+  has_synced_ = false;
+}
+
+void OwnerDrive::lose_power() {
+  durable_.take_part_of(image_, world_);
+  image_ = durable_;
+}
+
+void OwnerDrive::replace(const DiskImage& image) {
+  image_ = image;
+  image_.pages.resize(pages_);
+  durable_ = image_;
+}
+
+void OwnerDrive::flip_a_bit() {
+  const auto page = static_cast<uint32_t>(world_.random.below(pages_));
+  image_.flip_bit(page, world_);
+  durable_.pages[page] = image_.pages[page];
+  excuse([&](const DiskRow& row) { return std::ranges::count(pages_of(row), page) > 0; });
+}
+
+void OwnerDrive::excuse(const std::function<bool(const DiskRow&)>& is_harmed) {
+  const auto tell = [&](const auto& entries) {
+    for (const auto& [id, entry] : entries) {
+      if (is_harmed(entry.row)) {
+        cluster_.oracle.on_disk_harmed(owner_.name(), entry.row.value);
+      }
+    }
+  };
+  tell(image_.rows);
+  tell(durable_.rows);
+  tell(under_way_);
+}
+
+// An owner may give up what is asked of a disk that hangs, but no pin.
+void OwnerDrive::excuse_while_overdue(DiskOpId id) {
+  if (under_way_.contains(id)) {
+    excuse([](const DiskRow& row) { return !row.is_pinned; });
+    owner_.after(kLookAgainWhileHung, [this, id] { excuse_while_overdue(id); });
+  }
+}
+
+void OwnerDrive::open() {
+  step([this] {
+    owner_.core().on_disk_opened(
+        faults.is_unusable ? std::nullopt : std::optional(image_.contents()), owner_.clock());
+  });
+}
+
+// The pool is read as late as the interface allows.
+void OwnerDrive::write(DiskOpId id, const DiskRow& row, Extent from) {
+  world_.require(has_synced_, owner_.name() + " wrote to its disk before it had labelled it");
+  begin(id, {row, true, Extent{from.offset, row.value.size}});
+  step([this, id] {
+    const Operation& operation = under_way_.at(id);
+    if (!operation.extent || faults.is_full) {
+      end(id, DiskResult::kFailed);
+      return;
+    }
+    const ByteSpan source = owner_.pool()->bytes(*operation.extent);
+    if (crc32c(source) != operation.row.value.checksum) {
+      world_.require(cluster_.oracle.is_rotten(source), "a slot was reused while it was written");
+      end(id, DiskResult::kMismatch);
+      return;
+    }
+    step([this, id, bytes = Bytes(source.begin(), source.end())] { write_pages(id, bytes); });
+  });
+}
+
+void OwnerDrive::write_pages(DiskOpId id, const Bytes& bytes) {
+  DiskRow& row = under_way_.at(id).row;
+  row.hash = hash_of(row.value.id, bytes);
+  ByteSpan rest = bytes;
+  for (const uint32_t number : pages_of(row)) {
+    if (world_.chance(faults.errors)) {
+      end(id, DiskResult::kFailed);
+      return;
+    }
+    Bytes page(owner::kDiskPageBytes);
+    const size_t size = std::min(rest.size(), page.size());
+    std::ranges::copy(rest.first(size), page.begin());
+    rest = rest.subspan(size);
+    if (world_.chance(faults.lost_writes)) {
+      cluster_.oracle.on_disk_harmed(owner_.name(), row.value);
+    } else {
+      image_.pages[number] = std::make_shared<Bytes>(std::move(page));
+    }
+  }
+  step([this, id] { write_row(id); });
+}
+
+void OwnerDrive::write_row(DiskOpId id) {
+  const DiskRow& row = under_way_.at(id).row;
+  carry_out_clear(row.id);
+  if (world_.chance(faults.lost_writes)) {
+    cluster_.oracle.on_disk_harmed(owner_.name(), row.value);
+  } else {
+    image_.rows[row.id] = {image_.label.id, ++cluster_.last_id, row};
+  }
+  end(id, DiskResult::kDone);
+}
+
+void OwnerDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) {
+  begin(id, {row, false, into});
+  step([this, id] {
+    const Operation& operation = under_way_.at(id);
+    if (operation.extent) {
+      std::ranges::copy(image_.bytes_of(operation.row),
+                        owner_.pool()->bytes(*operation.extent).begin());
+    }
+    const protocol::Value& value = operation.row.value;
+    if (world_.chance(faults.errors)) {
+      cluster_.oracle.on_disk_harmed(owner_.name(), value);
+      end(id, DiskResult::kFailed);
+    } else if (image_.is_intact(operation.row)) {
+      cluster_.oracle.on_good_copy(owner_.machine(), value.key, value.checksum);
+      end(id, DiskResult::kDone);
+    } else {
+      end(id, DiskResult::kMismatch);
+    }
+  });
+}
+
+// It covers no write that ends after this call.
+void OwnerDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
+  world_.require(!std::exchange(sync_, id), owner_.name() + " has two syncs under way");
+  step([this, id, label, covered = image_, clears = clears_]() mutable {
+    if (world_.chance(faults.errors)) {
+      end(id, DiskResult::kFailed);
+      return;
+    }
+    for (const owner::DiskRowId row : clears) {
+      carry_out_clear(row);
+      covered.rows.erase(row);
+    }
+    durable_ = std::move(covered);
+    step([this, id, label] { write_label(id, label); });
+  });
+}
+
+void OwnerDrive::write_label(DiskOpId id, const owner::DiskLabel& label) {
+  image_.set_label(label);
+  durable_.set_label(label);
+  end(id, world_.chance(faults.errors) ? DiskResult::kFailed : DiskResult::kDone);
+}
+
+void OwnerDrive::clear(owner::DiskRowId row) {
+  for (const auto& [id, operation] : under_way_) {
+    world_.require(!operation.is_write || operation.row.id != row,
+                   "a disk's row was cleared while it was written");
+  }
+  clears_.insert(row);
+  step([this, row] { carry_out_clear(row); });
+}
+
+void OwnerDrive::carry_out_clear(owner::DiskRowId row) {
+  if (clears_.erase(row) == 0 || !image_.rows.contains(row)) {
+    return;
+  }
+  if (world_.chance(faults.lost_writes)) {
+    cluster_.oracle.on_disk_harmed(owner_.name(), image_.rows.at(row).row.value);
+  } else {
+    image_.rows.erase(row);
+  }
+}
+
+void OwnerDrive::abandon(DiskOpId id) {
+  if (const auto operation = under_way_.find(id); operation != under_way_.end()) {
+    operation->second.extent.reset();
+  }
+}
+
+void OwnerDrive::begin(DiskOpId id, const Operation& operation) {
+  for (const auto& [other_id, other] : under_way_) {
+    world_.require(!(operation.is_write || other.is_write) || !overlap(operation.row, other.row),
+                   "a disk's page or row was written while another operation used it");
+  }
+  const std::vector<uint32_t> pages = pages_of(operation.row);
+  const auto is_within = [&](uint32_t page) { return page < pages_; };
+  world_.require(pages.size() == owner::disk_pages_for(operation.row.value.size) &&
+                     operation.row.runs.size() <= owner::kMostRunsPerValue &&
+                     is_within(raw(operation.row.id)) && std::ranges::all_of(pages, is_within),
+                 "a row does not fit its value, or its disk");
+  under_way_[id] = operation;
+  owner_.after(kSoonestHang, [this, id] { excuse_while_overdue(id); });
+}
+
+void OwnerDrive::step(const Action& action) {
+  const Duration delay =
+      faults.is_hung ? kLookAgainWhileHung : world_.between(10us, faults.longest_step);
+  owner_.after(delay, [this, action] { faults.is_hung ? step(action) : action(); });
+}
+
+// The core hears of it a little later, and may abandon it meanwhile.
+void OwnerDrive::end(DiskOpId id, DiskResult result) {
+  owner_.after(world_.between(0us, 100us), [this, id, result] {
+    owner::DiskCompletion completion{id, result};
+    if (id == sync_) {
+      sync_.reset();
+      has_synced_ |= result == DiskResult::kDone;
+    } else if (const Operation operation = under_way_.extract(id).mapped();
+               result == DiskResult::kDone) {
+      completion.hash = operation.row.hash;
+      world_.tally.disk_loads += !operation.is_write && operation.extent ? 1 : 0;
+    }
+    owner_.core().on_disk_done(completion, owner_.clock());
+  });
+}
+
+}  // namespace poolkv::sim

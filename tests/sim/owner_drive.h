@@ -1,0 +1,77 @@
+#pragma once
+
+#include <set>
+
+#include "sim/cluster.h"
+#include "sim/disk_image.h"
+
+namespace poolkv::sim {
+
+// An owner's disk. What is on it outlasts the process, and what was not synced may not outlast the
+// power. It does no more than `Drive` promises, and holds the core to its own side of that.
+class OwnerDrive : public owner::Drive {
+ public:
+  struct Faults {
+    bool is_unusable = false;  // From the next start.
+    bool is_hung = false;
+    bool is_full = false;
+    Duration longest_step = 500us;
+    double errors = 0;       // The chance of each.
+    double lost_writes = 0;  // They seem to succeed.
+  };
+
+  OwnerDrive(Cluster& cluster, OwnerProcess& owner, uint64_t bytes);
+
+  uint32_t pages() const override { return pages_; }
+  const DiskImage& image() const { return image_; }
+  const DiskImage& durable_image() const { return durable_; }
+  bool is_idle() const { return under_way_.empty() && clears_.empty(); }
+
+  void on_kill();
+  // These two only while the owner is down.
+  void lose_power();
+  void replace(const DiskImage& image);
+  void flip_a_bit();
+
+  Faults faults;
+
+ private:
+  struct Operation {
+    owner::DiskRow row;
+    bool is_write = false;
+    std::optional<Extent> extent;  // Empty once it is abandoned.
+  };
+
+  void open() override;
+  void write(owner::DiskOpId id, const owner::DiskRow& row, Extent from) override;
+  void read(owner::DiskOpId id, const owner::DiskRow& row, std::optional<Extent> into) override;
+  void sync(owner::DiskOpId id, const owner::DiskLabel& label) override;
+  void clear(owner::DiskRowId row) override;
+  void abandon(owner::DiskOpId id) override;
+
+  void excuse(const std::function<bool(const owner::DiskRow&)>& is_harmed);
+  void excuse_while_overdue(owner::DiskOpId id);
+  void begin(owner::DiskOpId id, const Operation& operation);
+  // After some time, and not while the disk hangs.
+  void step(const Action& action);
+  void write_pages(owner::DiskOpId id, const Bytes& bytes);
+  void write_row(owner::DiskOpId id);
+  void write_label(owner::DiskOpId id, const owner::DiskLabel& label);
+  void carry_out_clear(owner::DiskRowId row);
+  void end(owner::DiskOpId id, owner::DiskResult result);
+
+  Cluster& cluster_;
+  World& world_;
+  OwnerProcess& owner_;
+  uint32_t pages_;
+  DiskImage image_;
+  DiskImage durable_;
+
+  // Of this run.
+  std::map<owner::DiskOpId, Operation> under_way_;
+  std::set<owner::DiskRowId> clears_;
+  std::optional<owner::DiskOpId> sync_;
+  bool has_synced_ = false;
+};
+
+}  // namespace poolkv::sim
