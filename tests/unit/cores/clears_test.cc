@@ -41,11 +41,6 @@ class ClearsTest : public testing::Test {
     request.pin = request.if_absent = true;
     return std::get<protocol::WriteDone>(rig_.call(0, request).value()).outcomes.at(0);
   }
-  void give(const protocol::Order& order) {
-    const LinkId tool{100};
-    rig_.frontend().on_link_up(tool, protocol::Party::kOperator, "operator", kNewestFormat);
-    ASSERT_TRUE(rig_.frontend().on_batch(tool, encode(protocol::ToMaster(order)), rig_.now()));
-  }
   template <class Condition>
   void pass_until(Condition condition) {
     for (const Time end = rig_.now() + 10s; !condition(); rig_.pass(1ms)) {
@@ -114,7 +109,7 @@ TEST_F(ClearsTest, WithoutASureRootItIsRefusedAndNeverHappens) {
 
 TEST_F(ClearsTest, AWorkerOfARemovedNamespaceGoesOnUnderAnotherId) {
   const NamespaceId told = open("tenant");
-  give({protocol::Action::kRemoveNamespace, "tenant"});
+  rig_.give({protocol::Action::kRemoveNamespace, "tenant"});
   rig_.owner(1).on_request(WorkerId{9}, protocol::OpenNamespace{{}, rig_.now() + 5s, "next"},
                            rig_.now());
   rig_.pass(1s);
@@ -147,8 +142,8 @@ TEST_F(ClearsTest, AShardRefusesANamespacesPutsUntilItHasHeardOfTheUpgrade) {
 }
 
 TEST_F(ClearsTest, AFullQuotaIsNotBlamedForAPinWhoseCopiesAreInDoubt) {
-  give({.action = protocol::Action::kSetQuotas,
-        .quota_change = protocol::QuotaChange{.sets_pin_quota = true, .pin_quota = 4 * kKiB}});
+  rig_.give({.action = protocol::Action::kSetQuotas,
+             .quota_change = protocol::QuotaChange{.sets_pin_quota = true, .pin_quota = 4 * kKiB}});
   rig_.pass(1s);
   EXPECT_EQ(pin_if_absent({1, 1}), protocol::WriteOutcome::kApplied);
   EXPECT_EQ(pin_if_absent({2, 2}), protocol::WriteOutcome::kOverPinQuota);

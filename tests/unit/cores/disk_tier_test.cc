@@ -319,6 +319,40 @@ TEST_F(DiskTier, UnderAWriteLimitTheHoldersWriteTheSameValues) {
   EXPECT_NE(rig_.drive(1).row_of(key(last_)), nullptr) << "what is read again comes first";
 }
 
+class DiskTierWithAQuota : public DiskTier {
+ protected:
+  static constexpr uint64_t kQuota = kInAPool / 2;
+
+  // Its values then take three times the pool, since the disk has room for them.
+  void SetUp() override {
+    use("tenant");
+    protocol::Order order{protocol::Action::kSetQuotas, "tenant"};
+    order.quota_change = protocol::QuotaChange{.sets_quota = true, .quota = kQuota * kSize};
+    rig_.give(order);
+    put_more(3 * kInAPool);
+  }
+
+  void use(const std::string& name) {
+    rig_.owner(0).on_worker_gone(WorkerId{1}, rig_.now());
+    rig_.call(0, protocol::OpenNamespace{{}, rig_.now() + 5s, name});
+  }
+};
+
+TEST_F(DiskTierWithAQuota, WhatIsOnlyOnTheDiskCostsANamespaceNoMemory) {
+  const WriteId recent = value_of(last_ - kQuota / 2).id;
+  use("other");
+  put_more(kInAPool * 7 / 8);
+  EXPECT_TRUE(is_in_memory(recent));
+}
+
+TEST_F(DiskTierWithAQuota, AFloodLeavesANamespaceItsQuotaAndLittleMore) {
+  const uint64_t tenants = last_;
+  use("other");
+  put_more(2 * kOnADisk);
+  last_ = tenants;
+  EXPECT_NEAR(count_readable(), kQuota, kQuota / 8.0);
+}
+
 class DiskTierOfThree : public DiskTier {
  protected:
   DiskTierOfThree() : DiskTier(3) {}

@@ -456,6 +456,12 @@ void Rig::commit(const protocol::Commit& request) {
   owner(0).on_request(kHonest, request, now_);
 }
 
+void Rig::give(const protocol::Order& order) {
+  const LinkId tool{100};
+  frontend().on_link_up(tool, protocol::Party::kOperator, "operator", kNewestFormat);
+  POOLKV_CHECK(frontend().on_batch(tool, encode(protocol::ToMaster(order)), now_));
+}
+
 void Rig::start_put(const Digest& key) {
   if (const auto request = reserve(key)) {
     commit(*request);

@@ -86,6 +86,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   // On the first owner. Returns what would commit the slot.
   std::optional<protocol::Commit> reserve(const Digest& key, uint32_t size = 4);
   void commit(const protocol::Commit& request);
+  void give(const protocol::Order& order);  // As an operator.
   void start_put(const Digest& key);
   bool put_and_get(const Digest& key = {1000, 1000});
 

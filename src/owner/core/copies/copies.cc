@@ -231,7 +231,7 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
 void Copies::save(Copy& copy, const protocol::Record& record) {
   Origin origin{.is_own = copy.value.id.writer == context_.self,
                 .is_pinned = record.pinned,
-                .is_new = copy.position && !is_on_disk(copy.value.id),
+                .is_new = copy.position.has_value(),
                 .space = namespace_of(*record.generation)};
   // A copy that is made by repair is no new use of its key.
   if (const auto position = std::exchange(copy.position, std::nullopt)) {
@@ -241,6 +241,9 @@ void Copies::save(Copy& copy, const protocol::Record& record) {
   copy.block_state = record.pinned ? BlockState::kPinned : BlockState::kSaved;
   space_.save(copy.slot, origin, context_.now, std::exchange(copy.kept, {}).value_or(Age{}));
   context_.table.set_age(copy.slot, space_.policy().age(copy.slot));
+  if (DiskCopy* twin = disk_.find(copy.value.id)) {
+    disk_.set_alone(*twin, false);
+  }
   using enum DiskCandidate::Occasion;
   offer_to_disk(copy, origin.last_use == protocol::LastUse::kUnknown ? kNewKey : kReused);
 }

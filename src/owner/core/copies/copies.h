@@ -95,6 +95,7 @@ class Copies : private BlockUsage {
   void on_loaded(Copy& copy);
   // Counts a use for the disk's eviction, and keeps the value in memory if it is there as a cache.
   void note_use_on_disk(WriteId value);
+  void follow(protocol::QuotaPlan plan);
   Age age_of(const Copy& copy);  // Of a saved one.
   // Those that were saved or read since the last call.
   std::vector<DiskCandidate> take_disk_candidates() { return std::exchange(disk_candidates_, {}); }

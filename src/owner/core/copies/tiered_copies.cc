@@ -35,9 +35,10 @@ bool Copies::has_current_record(const DiskCopy& copy, Time since) const {
 }
 
 void Copies::apply_record_on_disk(const protocol::Record& record, bool granted) {
-  if (context_.drive != nullptr) {
+  if (DiskCopy* copy = disk_.find(record.value.id)) {
     const Epoch epoch = links_.epoch(context_.shard_of(record.value.key));
     disk_.apply_record(record, granted ? std::optional(epoch) : std::nullopt);
+    disk_.set_alone(*copy, !is_saved_in_memory(record.value.id));
   }
 }
 
@@ -55,6 +56,7 @@ bool Copies::leave_to_disk(Copy& copy) {
   if (twin != nullptr && twin->is_saved()) {
     twin->last_use = space_.policy().pack_last_use(copy.slot);
     twin->is_vouched_for |= copy.is_vouched_for;
+    disk_.set_alone(*twin, true);
   } else if (enforced(Safeguard::kDropOnlyWritten)) {
     return false;
   }
@@ -104,6 +106,22 @@ void Copies::save_again(Copy& copy, const DiskCopy& source) {
   copy.is_vouched_for = source.is_vouched_for;
   apply_record(copy, source.record(),
                has_current_grant(source) || !enforced(Safeguard::kVoidDiskGrants));
+}
+
+// A namespace may be far beyond its quota merely because the disks have room. The pool goes by the
+// part that is in memory, or it would evict that one's newest values while the disk kept its
+// oldest.
+void Copies::follow(protocol::QuotaPlan plan) {
+  disk_.follow(plan);
+  for (protocol::QuotaPlan::Use& use : plan.uses) {
+    if (const auto on_disk = static_cast<double>(disk_.charge_of_those_alone(use.space));
+        on_disk > 0) {
+      const auto in_memory = static_cast<double>(space_.policy().quotas().held_here(use.space));
+      use.charged_bytes = static_cast<uint64_t>(static_cast<double>(use.charged_bytes) * in_memory /
+                                                (in_memory + on_disk));
+    }
+  }
+  space_.follow(plan, context_.settings.replicas, context_.now);
 }
 
 Age Copies::age_of(const Copy& copy) {

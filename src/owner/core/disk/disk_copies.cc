@@ -99,6 +99,10 @@ void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoc
   if (copy == nullptr || copy->stage == DiskStage::kFound) {
     return;
   }
+  if (!copy->is_of(record.value)) {
+    end(*copy);
+    return;
+  }
   if (!protocol::names(record.holders, context_.self)) {
     if (copy->stage != DiskStage::kClaimed) {
       withdraw(record.value.id);
@@ -122,6 +126,7 @@ void DiskCopies::end(DiskCopy& copy) {
   if (copy.stage != DiskStage::kWriting && enforced(Safeguard::kClearDiskRows)) {
     context_.drive->clear(copy.row.id);
   }
+  set_alone(copy, false);
   by_value_.erase(copy.row.value.id);
   by_key_.erase({copy.row.value.key, copy.row.id});
   set_stage(copy, DiskStage::kEnded);
@@ -150,6 +155,18 @@ void DiskCopies::touch(WriteId value) {
   if (const DiskCopy* copy = find(value)) {
     order_.touch(slot_of(*copy), context_.now);
   }
+}
+
+void DiskCopies::set_alone(DiskCopy& copy, bool is_alone) {
+  if (copy.is_saved() && std::exchange(copy.is_alone, is_alone) != is_alone) {
+    const uint64_t charge = protocol::quota_charge(copy.row.value.size);
+    charges_of_those_alone_[namespace_of(copy.row.generation)] += is_alone ? charge : -charge;
+  }
+}
+
+uint64_t DiskCopies::charge_of_those_alone(protocol::NamespaceId space) const {
+  const auto found = charges_of_those_alone_.find(space);
+  return found != charges_of_those_alone_.end() ? found->second : 0;
 }
 
 void DiskCopies::follow(const protocol::QuotaPlan& plan) {

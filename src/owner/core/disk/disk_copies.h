@@ -31,8 +31,14 @@ struct DiskCopy {
   uint16_t operations = 0;
   DiskStage stage = DiskStage::kFree;
   bool is_vouched_for = false;  // As for a Copy.
+  bool is_alone = false;        // It is saved, and no copy in memory is.
 
   bool is_saved() const { return stage == DiskStage::kSaved || stage == DiskStage::kEvicting; }
+  // Its row may come from a file, so more than the id must agree.
+  bool is_of(const protocol::Value& value) const {
+    const auto& [key, id, size, checksum] = row.value;
+    return key == value.key && id == value.id && size == value.size && checksum == value.checksum;
+  }
   uint32_t pages() const { return disk_pages_for(row.value.size); }
   protocol::Record record() const {
     return {row.value, holders, row.is_pinned, row.generation, last_use};
@@ -82,6 +88,8 @@ class DiskCopies {
   // The value was used, on this host or any other.
   void touch(WriteId value);
   Time last_used(const DiskCopy& copy) const { return order_.last_used(slot_of(copy)); }
+  void set_alone(DiskCopy& copy, bool is_alone);
+  uint64_t charge_of_those_alone(protocol::NamespaceId space) const;  // To its quota.
   void follow(const protocol::QuotaPlan& plan);
   // The saved copy that should go next, which is never a pin. Null if there is none.
   DiskCopy* next_victim();
@@ -109,6 +117,7 @@ class DiskCopies {
   absl::btree_set<std::pair<Digest, DiskRowId>> by_key_;  // A shard is a range of it.
   absl::btree_set<DiskRowId> evicting_;
   uint64_t withdrawals_ = 0;
+  absl::flat_hash_map<protocol::NamespaceId, uint64_t> charges_of_those_alone_;
   std::array<Total, raw(DiskStage::kEnded) + 1> totals_{};
   // It gets no plan of retentions, which is made for the pools' size. So it is LRU, under quotas.
   EvictionPolicy order_;

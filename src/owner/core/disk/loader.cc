@@ -58,11 +58,11 @@ bool Loader::can_read(const Copy& copy) {
   if (copy.ended || !copies_.is_on_disk(value)) {
     return false;
   }
-  if (DiskCopy& source = *copies_.disk().find(value);
-      operations_.hangs() && !source.row.is_pinned) {
+  DiskCopy& source = *copies_.disk().find(value);
+  if (operations_.hangs() && !source.row.is_pinned) {
     lost_copy_reports_.give_up(source);
   }
-  return operations_.takes_work();
+  return operations_.takes_work() && source.is_of(copy.value);
 }
 
 void Loader::read(uint64_t ticket) {

@@ -48,6 +48,7 @@ void Verifier::on_verify(const protocol::Verify& request) {
     loader_.load(request.value, request.sender, Loader::Purpose::kUpkeep,
                  [this, request] { answer_once_read(request); });
   } else {
+    copies_.note_use_on_disk(request.value);  // So the copy that is read is no mere cache.
     const Time expires = context_.now + timeout_for(copies_.peek(request.value)->value.size);
     scrubber_.verify(request.value, expires, [this, request] { answer_once_read(request); });
   }

@@ -14,7 +14,7 @@ class Verifier {
  public:
   using Done = std::function<void(bool has_all_copies)>;
 
-  Verifier(Context& context, Fleet& fleet, const Copies& copies, LostCopyReports& lost_copy_reports,
+  Verifier(Context& context, Fleet& fleet, Copies& copies, LostCopyReports& lost_copy_reports,
            Scrubber& scrubber, Loader& loader)
       : context_(context),
         fleet_(fleet),
@@ -44,7 +44,7 @@ class Verifier {
 
   Context& context_;
   Fleet& fleet_;
-  const Copies& copies_;
+  Copies& copies_;
   LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
   Loader& loader_;

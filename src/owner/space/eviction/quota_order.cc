@@ -37,6 +37,11 @@ void QuotaOrder::discount_for_fleet(protocol::NamespaceId space, int64_t bytes, 
   held_here_[space] += bytes;
 }
 
+int64_t QuotaOrder::held_here(protocol::NamespaceId space) const {
+  const auto held = held_here_.find(space);
+  return held != held_here_.end() ? held->second : 0;
+}
+
 QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
   const auto account = accounts_.find(space);
   if (account == accounts_.end()) {
@@ -46,9 +51,7 @@ QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
   // A loss stands for nothing elsewhere, since only this pool may have had to make room.
   double bytes = known + std::max(gained, 0.0) * (values_per_copy_ - 1);
   // A plan lacks what was saved while it was on its way.
-  if (const auto held = held_here_.find(space); held != held_here_.end()) {
-    bytes = std::max(bytes, static_cast<double>(held->second));
-  }
+  bytes = std::max(bytes, static_cast<double>(held_here(space)));
   return bytes > quota ? Rank{Tier::kOverQuota, bytes / std::max(quota, 1.0)} : Rank{Tier::kLast};
 }
 

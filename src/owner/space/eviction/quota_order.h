@@ -28,6 +28,7 @@ class QuotaOrder {
   void discount_for_fleet(protocol::NamespaceId space, int64_t bytes, bool is_own);
 
   bool has_quotas() const { return !accounts_.empty(); }
+  int64_t held_here(protocol::NamespaceId space) const;
   Rank rank(protocol::NamespaceId space) const;
   bool protects(protocol::NamespaceId space) const { return rank(space).tier < without_quota_; }
   // In the whole fleet, by the latest plan.
