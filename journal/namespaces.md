@@ -49,5 +49,5 @@ The aim was a p99 of another namespace's lookups, from the client to a master an
 Each reader makes one lookup at a time, so in the first row it fell behind once one took over 0.5 ms, and the seconds are its queue.
 
 The likely cost is that every owner woke each millisecond. Now an owner ends 64 copies with its periodic tasks, every 25 ms, and a shard sweeps 4 pages.
-The cleared namespace's local hits stay suspended for longer, about 13 s for 33,000 copies, unless new saves hurry the walk. This pace was not measured at that size.
+The cleared namespace's local hits stay suspended for longer, about 13 s for 33,000 copies, unless new saves hurry the walk. In one run at cd62defb the clear took 0.26 s and the sweep 23 s, while the p99 went from 1.7 to 4.3 ms. That is 2.5 times, so the aim is missed.
 With 420,000 values on three cores of a busy machine, and one reader at 500/s, p50 / p99 were 0.39 / 5.1 ms in calm and 0.36 / 3.3 after the clear.

@@ -36,4 +36,6 @@ One run of `bench/python/tenants.py`, on 4 cores of a busy machine:
 | Beside the flood, without quotas | 0.5% | 4,496 of 4,778 | 512 MiB |
 | With quotas | 100% | 0 of 784 | 64 MiB, which is their quota |
 
+On a quiet VM with 32 cores, at cd62defb, quotas again gave all hits and no refusal, also with `--hosts 1`. Without them the hits were 0 to 1.4%. Each is one run.
+
 The cost to the masters' rate was not measured.
