@@ -33,7 +33,7 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
     if (offset && blocks_.drop_spares({*offset, *offset + needed})) {
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, needed, state, queue});
-      headroom_.note_allocated(needed, now);
+      headroom_.note_allocated(needed, blocks_.total(Queue::kFetched).bytes, now);
       if (needed >= demand_.first_size) {
         slid_before_demand_ = slider_.bytes_passed();
       }

@@ -10,7 +10,7 @@ namespace poolkv::owner {
 // ---- Headroom. Shares of the pool are given as divisors.
 
 // It must last while an eviction commits, which takes a few milliseconds, and through a burst. So
-// it is what was lately allocated in this time, within bounds.
+// it is what was lately allocated in this time, and what reads have taken at once, within bounds.
 inline constexpr Duration kHeadroomLasts = 25ms;
 inline constexpr Duration kRateMemory = 500ms;
 inline constexpr uint64_t kLeastHeadroom = 128;

@@ -105,6 +105,36 @@ TEST(Space, KeepsItsReserveWhenMixedSizesGiveWayToOne) {
   }
 }
 
+TEST(Space, KeepsRoomForAsLargeAReadAsItHasLatelyHad) {
+  TestPool pool(kGiB);
+  const auto save_slowly = [&](int count) {
+    for (; count > 0; --count) {
+      pool.idle(100ms);
+      fill(pool, 1, kMiB, BlockState::kSaved);
+    }
+  };
+  const auto restore = [&](size_t blocks, bool awaits_evictions) {
+    std::vector<SlotId> views;
+    while (views.size() < blocks) {
+      const auto slot = pool.try_add(kMiB, BlockState::kCached);
+      ASSERT_TRUE(slot) << views.size();
+      pool.set_busy(views.emplace_back(*slot), true);
+      if (awaits_evictions) {
+        pool.poll();
+      }
+    }
+    for (const SlotId slot : views) {
+      pool.set_busy(slot, false);
+    }
+  };
+  save_slowly(1100);
+  restore(30, /*awaits_evictions=*/true);
+  save_slowly(100);
+  restore(28, /*awaits_evictions=*/false);
+  save_slowly(1100);
+  EXPECT_GT(pool.share(BlockState::kSaved), 0.975);
+}
+
 // The share of the values that went while they were in the younger half.
 double share_evicted_young(TestPool& pool, const std::function<void()>& add_some) {
   double young = 0;

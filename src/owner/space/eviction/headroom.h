@@ -11,7 +11,8 @@ class Headroom {
  public:
   explicit Headroom(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
 
-  void note_allocated(uint64_t size, Time now);
+  // `fetched` is the room that reads under way have taken, with this block if it is theirs.
+  void note_allocated(uint64_t size, uint64_t fetched, Time now);
 
   uint64_t bytes() const;
   // The bytes of fragments that are not worth moves.
@@ -25,6 +26,7 @@ class Headroom {
   struct Extremes {
     uint64_t smallest = UINT32_MAX;
     uint64_t largest = 0;
+    uint64_t most_fetched = 0;
   };
 
   uint64_t pool_bytes_;
