@@ -78,6 +78,7 @@ class alignas(64) Attachment {
 
   static void release(View& view);
   static bool is_trusted(const View& view) { return view.attachment_->annex().trusts_memory; }
+  static uint32_t checksum_of(const View& view) { return view.checksum_; }
   // Whether the view's bytes should have this checksum. If not, its owner is told.
   static bool verify(const View& view, uint32_t checksum);
   // For a slot that goes to the caller.

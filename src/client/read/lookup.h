@@ -44,6 +44,9 @@ class Inquiry {
   // Waits for blocks to arrive ahead of the answer, and gives their findings views. Those may be
   // taken out. False once `finish` would not wait.
   bool await_arrivals();
+  // Until the answer comes, verifies those of its blocks that are at hand already, as they may be
+  // beyond a gap in a prefix. It keeps none of them, since the gap may need their room.
+  void verify_ahead(SharedChecksums& checksums);
   // Waits for the answer, which brings new views in place of those. False if some findings are
   // still open, and should be asked for again. Once only.
   bool finish();
@@ -54,6 +57,15 @@ class Inquiry {
   Attachment& owner() const { return *owner_; }
 
  private:
+  struct VerifiedBytes {
+    const std::byte* start = nullptr;
+    size_t size = 0;
+    uint32_t checksum = 0;
+
+    static VerifiedBytes of(const View& view);
+    bool operator==(const VerifiedBytes&) const = default;
+  };
+
   const AttachmentGuard owner_;
   const Want want_;
   const uint64_t overdraft_;
@@ -63,6 +75,7 @@ class Inquiry {
   std::vector<Digest> digests_;
   std::vector<Finding*> asked_;
   std::vector<bool> was_local_;
+  std::vector<VerifiedBytes> verified_ahead_;  // For as many as there was time for.
 
   uint64_t budget_ = 0;
   Time sent_;

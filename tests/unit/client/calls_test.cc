@@ -129,6 +129,22 @@ TEST_F(Calls, CopiesBeginBeforeTheOwnerHasAnsweredForEveryKey) {
   EXPECT_TRUE(std::ranges::equal(std::span(copies).first(3), std::span(chain.values).first(3)));
 }
 
+TEST_F(Calls, ViewsBeyondAGapAreVerifiedWhileItIsFetched) {
+  const Chain chain("block", 4, kBlock);
+  for (size_t block = 1; block < chain.keys.size(); ++block) {
+    ASSERT_TRUE(owner_->store(chain.keys[block], chain.blocks[block]));
+  }
+  owner_->damage(chain.keys[2]);
+  owner_->stall();
+  const std::jthread fetch([&] {
+    // The second is the report of the damage.
+    EXPECT_TRUE(eventually([&] { return owner_->requests() == 2 && owner_->leased() == 0; }));
+    EXPECT_TRUE(owner_->store(chain.keys[0], chain.blocks[0]));
+    owner_->resume();
+  });
+  EXPECT_EQ(client_.restore(chain.keys, 2 * kPatience)->size(), 2);
+}
+
 TEST_F(Calls, OnlyAnInexactMatchGivesWhatItHasFoundInTime) {
   const Chain chain("block", 4, 10);
   ASSERT_THAT(

@@ -73,6 +73,13 @@ bool LoneOwner::arrive(Key key, ByteSpan value) {
   return is_stored;
 }
 
+void LoneOwner::damage(Key key) {
+  const std::lock_guard lock(mutex_);
+  const SlotId slot = values_.at(digest_of(key, settings_.secret));
+  pool_->bytes(extent_of(slot)).front() ^= std::byte{1};
+  cells_[raw(slot)].status = ReadStatus::kLocal;
+}
+
 size_t LoneOwner::requests() const {
   const std::lock_guard lock(mutex_);
   return requests_;
@@ -131,7 +138,7 @@ void LoneOwner::handle(WorkerId worker, const Read& read) {
     } else if ((bytes += extent_of(value->second).size) > read.budget_bytes) {
       result.status = ReadStatus::kOverBudget;
     } else {
-      result = {ReadStatus::kFetched, value->second, extent_of(value->second),
+      result = {cells_[raw(value->second)].status, value->second, extent_of(value->second),
                 cells_[raw(value->second)].checksum};
       pool_->lend(worker, result.slot);
     }
@@ -192,6 +199,15 @@ void LoneOwner::handle(WorkerId worker, const Erase& erase) {
   }
   gateway_->reply(worker,
                   WriteDone{erase.id, std::vector(erase.keys.size(), WriteOutcome::kApplied)});
+}
+
+void LoneOwner::handle(WorkerId /*worker*/, const Damaged& damaged) {
+  const auto is_it = [&](const auto& value) { return value.second == damaged.slot; };
+  if (const auto value = std::ranges::find_if(values_, is_it);
+      value != values_.end() &&
+      crc32c(pool_->bytes(extent_of(damaged.slot))) != cells_[raw(damaged.slot)].checksum) {
+    end_value(Digest(value->first));
+  }
 }
 
 void LoneOwner::handle(WorkerId worker, const LocatePrefix& locate) {

@@ -34,6 +34,8 @@ class LoneOwner final : private owner::GatewayEvents {
   bool store(Key key, ByteSpan value);
   // The same, and announces it to the reads that are held back.
   bool arrive(Key key, ByteSpan value);
+  // Changes a value's bytes. It is handed over as a local hit until a worker reports that.
+  void damage(Key key);
 
   size_t requests() const;  // That have arrived.
   size_t reservations_made() const;
@@ -47,6 +49,7 @@ class LoneOwner final : private owner::GatewayEvents {
     WorkerId reserved_by{};
     bool has_value = false;
     uint32_t checksum = 0;
+    protocol::ReadStatus status = protocol::ReadStatus::kFetched;
   };
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
@@ -63,7 +66,7 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId /*worker*/, const protocol::Clear& /*clear*/) {}
   void handle(WorkerId worker, const protocol::LocatePrefix& locate);
   void handle(WorkerId /*worker*/, const protocol::Prefetch& /*prefetch*/) {}  // All is here.
-  void handle(WorkerId /*worker*/, const protocol::Damaged& /*damaged*/) {}
+  void handle(WorkerId worker, const protocol::Damaged& damaged);
   void handle(WorkerId /*worker*/, const protocol::Cancel& /*cancel*/) {}  // It answers at once.
 
   std::optional<SlotId> free_slot() const;
