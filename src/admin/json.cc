@@ -25,6 +25,23 @@ Json describe(const MasterSummary& master) {
           {"zone", master.zone}};
 }
 
+Json describe(const protocol::DiskReport& disk) {
+  if (disk.state == protocol::DiskState::kNone) {
+    return nullptr;
+  }
+  return {{"state", name_of(disk.state)},
+          {"size_bytes", disk.size_bytes},
+          {"saved_bytes", disk.saved_bytes},
+          {"copies", disk.copies},
+          {"hits", disk.hits},
+          {"hit_bytes", disk.hit_bytes},
+          {"read_bytes", disk.read_bytes},
+          {"written_bytes", disk.written_bytes},
+          {"skipped_bytes", disk.skipped_bytes},
+          {"evictions", disk.evictions},
+          {"errors", disk.errors}};
+}
+
 Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
   const protocol::OwnerIdentity& identity = owner.member.identity;
   const protocol::OwnerReport& report = owner.report;
@@ -53,8 +70,10 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"refused_puts", report.refused_puts},
           {"local_hits", report.local_hits},
           {"remote_hits", report.remote_hits},
+          {"disk_hits", report.disk->hits},
           {"misses", report.misses},
           {"evictions", report.evictions},
+          {"disk", describe(*report.disk)},
           {"unleased_shards", report.unleased_shards},
           {"unreachable_peers", report.unreachable_peers},
           {"backlog_us", *report.backlog / 1us},

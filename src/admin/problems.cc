@@ -22,10 +22,6 @@ void name_some(std::string_view what, const auto& all, Problems& found) {
   }
 }
 
-bool is_present(const OwnerStatus& owner) {
-  return owner.member.state == OwnerState::kLive || owner.member.state == OwnerState::kDraining;
-}
-
 // The owners that object to one side have followed the other.
 void check_fork(const FleetStatus& status, Problems& found) {
   const auto side = [&](size_t number) {

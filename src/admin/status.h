@@ -83,6 +83,11 @@ struct FleetStatus {
   std::vector<std::string> owners_awaiting_order() const;  // To reclaim their disks.
 };
 
+inline bool is_present(const protocol::OwnerStatus& owner) {
+  return owner.member.state == protocol::OwnerState::kLive ||
+         owner.member.state == protocol::OwnerState::kDraining;
+}
+
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
 std::string name_of(protocol::FleetId fleet);

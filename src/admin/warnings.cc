@@ -1,4 +1,4 @@
-// What works now, but is slow, or would not outlive the loss of a zone.
+// What works now, but is slow, costs hits, or would not outlive the loss of a zone.
 #include <fmt/format.h>
 
 #include <ranges>
@@ -61,10 +61,7 @@ void check_masters_zones(const FleetStatus& status, Warnings& found) {
 }
 
 void check_backlogs(const FleetStatus& status, Warnings& found) {
-  auto present = status.owners | std::views::filter([](const protocol::OwnerStatus& owner) {
-                   return owner.member.state == protocol::OwnerState::kLive ||
-                          owner.member.state == protocol::OwnerState::kDraining;
-                 });
+  auto present = status.owners | std::views::filter(is_present);
   std::vector<Duration> all;
   for (const protocol::OwnerStatus& owner : present) {
     all.push_back(*owner.report.backlog);
@@ -84,11 +81,31 @@ void check_backlogs(const FleetStatus& status, Warnings& found) {
   }
 }
 
+// A disk that is out of order costs only hits, and must not hold up a rolling restart.
+void check_owners_disks(const FleetStatus& status, Warnings& found) {
+  using enum protocol::DiskState;
+  for (const auto& [state, ailment] :
+       {std::pair(kOpening, "have yet to open"), std::pair(kStalled, "do not answer"),
+        std::pair(kFailing, "are full, or give errors or wrong bytes"),
+        std::pair(kUnusable, "cannot be used (their logs say why)")}) {
+    std::vector<std::string> names;
+    for (const protocol::OwnerStatus& owner : status.owners) {
+      if (is_present(owner) && owner.report.disk->state == state) {
+        names.push_back(owner.member.identity.name);
+      }
+    }
+    if (!names.empty()) {
+      found.push_back(fmt::format("owners whose disks {}: {}", ailment, some_of(names)));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> FleetStatus::warnings() const {
   Warnings found;
   check_backlogs(*this, found);
+  check_owners_disks(*this, found);
   if (settings.replicas > 1) {
     check_owners_zones(*this, found);
   }

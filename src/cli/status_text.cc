@@ -9,6 +9,7 @@
 namespace poolkv::cli {
 namespace {
 
+using protocol::DiskReport;
 using protocol::OwnerReport;
 using service::format_size;
 using Table = std::vector<std::vector<std::string>>;
@@ -43,15 +44,32 @@ std::string listed(std::string_view heading, const std::vector<std::string>& lin
   return lines.empty() ? "" : fmt::format("{}:\n  {}\n", heading, fmt::join(lines, "\n  "));
 }
 
-// After all other columns, and only if some node has one.
-Table with_zones(Table table, const std::vector<std::string>& zones) {
-  if (!std::ranges::all_of(zones, &std::string::empty)) {
-    table.front().emplace_back("ZONE");
-    for (size_t row = 0; row < zones.size(); ++row) {
-      table[row + 1].push_back(zones[row].empty() ? "-" : zones[row]);
+// After all other columns, and only if some node has something for it.
+Table with_column(Table table, const std::string& heading, const std::vector<std::string>& cells) {
+  if (!std::ranges::all_of(cells, &std::string::empty)) {
+    table.front().push_back(heading);
+    for (size_t row = 0; row < cells.size(); ++row) {
+      table[row + 1].push_back(cells[row].empty() ? "-" : cells[row]);
     }
   }
   return table;
+}
+
+std::string disk_text(const DiskReport& disk) {
+  if (disk.state == protocol::DiskState::kWorking) {
+    return fmt::format("{} of {}", share(disk.saved_bytes, disk.size_bytes),
+                       format_size(disk.size_bytes));
+  }
+  return disk.state == protocol::DiskState::kNone ? "" : std::string(name_of(disk.state));
+}
+
+// Readers count their hits and holders their loads, each since its own start.
+std::string disks_text(const DiskReport& sum, uint64_t hits) {
+  const uint64_t from_disk = std::min(sum.hits, hits);
+  return fmt::format("{} of {} full; {} of hits from memory and {} from disk; {} of writes skipped",
+                     share(sum.saved_bytes, sum.size_bytes), format_size(sum.size_bytes),
+                     share(hits - from_disk, hits), share(from_disk, hits),
+                     share(sum.skipped_bytes, sum.skipped_bytes + sum.written_bytes));
 }
 
 std::string verdict(const admin::FleetStatus& status) {
@@ -74,6 +92,7 @@ std::string tolerance(const admin::FleetStatus& status) {
 std::string totals(const admin::FleetStatus& status) {
   uint64_t pool_bytes = 0;
   OwnerReport sum;
+  DiskReport disks;
   for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
     if (member.state != protocol::OwnerState::kLive &&
         member.state != protocol::OwnerState::kDraining) {
@@ -86,9 +105,13 @@ std::string totals(const admin::FleetStatus& status) {
           &OwnerReport::remote_hits, &OwnerReport::misses}) {
       sum.*field += report.*field;
     }
+    for (const auto field : {&DiskReport::size_bytes, &DiskReport::saved_bytes, &DiskReport::hits,
+                             &DiskReport::written_bytes, &DiskReport::skipped_bytes}) {
+      disks.*field += (*report.disk).*field;
+    }
   }
   const uint64_t hits = sum.local_hits + sum.remote_hits;
-  return lay_out({
+  Table table = {
       {"values", fmt::format("{}, with {} copies each; {} under-replicated", status.values,
                              status.settings.replicas, status.under_replicated)},
       {"pools", fmt::format("{} of {} full: {} saved and {} cached; pins take up {}",
@@ -98,9 +121,14 @@ std::string totals(const admin::FleetStatus& status) {
       {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
                            hit_ratio(sum), share(sum.local_hits, hits))},
       {"puts", fmt::format("{} saved, {} refused", sum.saved_puts, sum.refused_puts)},
-      {"masters", tolerance(status)},
-      {"fleet", status.fleet != protocol::FleetId{} ? admin::name_of(status.fleet) : "-"},
-  });
+  };
+  if (disks.size_bytes > 0) {
+    table.push_back({"disks", disks_text(disks, hits)});
+  }
+  table.push_back({"masters", tolerance(status)});
+  table.push_back(
+      {"fleet", status.fleet != protocol::FleetId{} ? admin::name_of(status.fleet) : "-"});
+  return lay_out(table);
 }
 
 std::string masters(const admin::FleetStatus& status) {
@@ -113,14 +141,16 @@ std::string masters(const admin::FleetStatus& status) {
          std::to_string(master.reach),
          fmt::format("{} shards{}", master.leads, master.leads_root ? " and the root" : "")});
   }
-  return lay_out(with_zones(table, zones));
+  return lay_out(with_column(table, "ZONE", zones));
 }
 
 std::string owners(const admin::FleetStatus& status) {
   Table table = {{"OWNER", "STATE", "POOL", "FULL", "COPIES", "HITS", "WORKERS", "OLDEST LEASE"}};
   std::vector<std::string> zones;
+  std::vector<std::string> disks;
   for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
     zones.push_back(*member.identity.zone);
+    disks.push_back(disk_text(*report.disk));
     const uint64_t pool_bytes = member.identity.pool_bytes;
     const std::string oldest_lease =
         fmt::format("{} s, by pid {}", report.oldest_lease_seconds, report.oldest_lease_pid);
@@ -131,7 +161,7 @@ std::string owners(const admin::FleetStatus& status) {
          hit_ratio(report), std::to_string(report.workers),
          report.oldest_lease_pid == 0 ? "-" : oldest_lease});
   }
-  return lay_out(with_zones(table, zones));
+  return lay_out(with_column(with_column(table, "ZONE", zones), "DISK", disks));
 }
 
 std::string quota_text(uint64_t used, uint64_t quota) {

@@ -1,7 +1,9 @@
 // What an owner reports of its disk.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 
 namespace poolkv::protocol {
 
@@ -13,6 +15,14 @@ enum class DiskState : uint8_t {
   kStalled,   // An operation is overdue, and no other begins until that has ended.
   kUnusable,  // For as long as this owner runs. Its log says why.
 };
+
+inline constexpr auto kDiskStates = std::to_array<std::string_view>(
+    {"none", "opening", "working", "failing", "stalled", "unusable"});
+
+constexpr std::string_view name_of(DiskState state) {
+  const auto number = static_cast<size_t>(state);
+  return number < kDiskStates.size() ? kDiskStates[number] : "unknown";
+}
 
 struct DiskReport {
   DiskState state = DiskState::kNone;

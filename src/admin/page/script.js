@@ -4,7 +4,15 @@ const POLL_MS = 1000;
 const RATE_SAMPLES = 5;
 const HISTORY_SAMPLES = 60;
 const MOST_NAMED_OWNERS = 48;
-const COUNTERS = ["puts", "refused_puts", "local_hits", "remote_hits", "misses", "evictions"];
+const COUNTERS = [
+  "puts",
+  "refused_puts",
+  "local_hits",
+  "remote_hits",
+  "disk_hits",
+  "misses",
+  "evictions",
+];
 
 const recent = []; // The last few statuses, oldest first.
 const histories = new Map(); // For each tile, its last values.
@@ -76,6 +84,7 @@ function showTiles(status, rates) {
   const present = status.owners.filter(isPresent);
   const hits = rates.local_hits + rates.remote_hits;
   const gets = hits + rates.misses;
+  const disks = present.map((owner) => owner.disk).filter(Boolean);
   byId("tiles").replaceChildren(
     tile("Values", status.values, count, `${count(status.under_replicated)} under-replicated`),
     tile("Pools full", fillOf(present), percent, `of ${size(sum(present, "pool_bytes"))}`),
@@ -94,6 +103,11 @@ function showTiles(status, rates) {
       `${size(sum(present, "pinned_bytes"))} pinned`,
     ),
   );
+  if (disks.length > 0) {
+    const room = sum(disks, "size_bytes");
+    const note = `${percent(sum(disks, "saved_bytes") / room)} of ${size(room)} full`;
+    byId("tiles").append(tile("Hits from disk", Math.min(1, rates.disk_hits / hits), percent, note));
+  }
 }
 
 function showDetail(status) {
@@ -104,6 +118,7 @@ function showDetail(status) {
       `${size(owner.saved_bytes)} saved and ${size(owner.cached_bytes)} cached of ` +
       `${size(owner.pool_bytes)}, ${count(owner.copies)} copies, ${owner.workers} workers` +
       (owner.cache_only ? ", cache only" : "") +
+      (owner.disk ? `, ${size(owner.disk.saved_bytes)} on its disk (${owner.disk.state})` : "") +
       (isUnleased(owner) ? `, no serving lease on ${owner.unleased_shards.length} shards` : "");
   }
 }

@@ -46,7 +46,7 @@ Daemon::Daemon(const Options& options, Parts parts)
            .spin = options.daemon.spin})),
       core_(parts_.identity, {entropy(), entropy()},
             FleetSelector({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet),
-            parts_.kept->environment(*this, *transport_), entropy()),
+            parts_.kept->environment(*this, *transport_, parts_.drive.get()), entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();
@@ -56,11 +56,15 @@ Daemon::Daemon(const Options& options, Parts parts)
         scrubber_.run();
       }) {
   core_.set_scrub_rate(options.scrub_rate);
+  core_.set_disk_write_limit(options.disk_write_limit);
   loop_.set_spin(options.daemon.spin);
 }
 
 // The gateway goes last: until they have stopped, the other threads may reply through it.
 Daemon::~Daemon() {
+  if (parts_.drive) {
+    parts_.drive->stop();
+  }
   transport_->stop();
   mover_.stop();
   mover_thread_.join();
@@ -92,6 +96,9 @@ void Daemon::act() {
   }
   transport_->flush();
   outbox_.flush();
+  if (parts_.drive) {
+    parts_.drive->flush();
+  }
   core_timer_.ring_at(next, poll);
 }
 
@@ -102,6 +109,9 @@ Daemon::Ending Daemon::run() {
   const service::StopSignals restarts(loop_, [this] { on_restart_signal(); }, {kRestartSignal});
   tend_pool();
   const net::Timer periodic_tasks(loop_, kPeriodicTaskInterval, [this] { do_periodic_tasks(); });
+  if (parts_.drive) {
+    parts_.drive->start(*this);
+  }
   dial(parts_.inherited_fleet.masters);
   next_word_on_fleet_ = Clock::now() + kUsualTimeToChooseFleet;
   loop_.after_each_round([this] {
@@ -547,6 +557,20 @@ void Daemon::on_events(std::span<const transfer::Event> events) {
       std::visit(handle, event);
     }
   });
+}
+
+void Daemon::on_disk_opened(std::optional<DiskContents> contents) {
+  tell([&](Time now) { core_.on_disk_opened(std::move(contents), now); });
+  act();
+}
+
+void Daemon::on_disk_done(std::span<const DiskCompletion> completions) {
+  tell([&](Time now) {
+    for (const DiskCompletion& completion : completions) {
+      core_.on_disk_done(completion, now);
+    }
+  });
+  act();
 }
 
 void Daemon::on_unreachable(Incarnation peer) {

@@ -19,10 +19,10 @@ inline constexpr int kRestartSignal = SIGUSR2;
 // tells them to it under one mutex, and then makes the system calls that it asks for. Handing
 // events to a thread of its own would add a wake-up to each, which costs more than any of them.
 //
-// The threads are the transport's, the mover, the scrubber, and the caller of `run`. That one has
-// the workers, the masters' links and the timers, but no bytes, so no transfer can delay a lookup
-// or a renewal.
-class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEvents {
+// The threads are the transport's, the mover, the scrubber, the drive's, and the caller of `run`.
+// That one has the workers, the masters' links and the timers, but no bytes, so no transfer can
+// delay a lookup or a renewal.
+class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::TransportEvents {
  public:
   struct Parts {
     protocol::OwnerIdentity identity;
@@ -32,6 +32,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
     std::unique_ptr<KeptPool> kept;
     std::unique_ptr<Gateway> gateway;
     protocol::CheckInReply inherited_fleet;
+    std::unique_ptr<FileDrive> drive;  // Null without a disk.
   };
 
   struct Ending {
@@ -97,6 +98,10 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_events(std::span<const transfer::Event> events) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override { act(); }
+
+  MutableByteSpan pool_bytes(Extent extent) override { return pool_.bytes(extent); }
+  void on_disk_opened(std::optional<DiskContents> contents) override;
+  void on_disk_done(std::span<const DiskCompletion> completions) override;
 
   static constexpr Duration kComplaintInterval = 5s;
 

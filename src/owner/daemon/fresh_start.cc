@@ -27,6 +27,10 @@ Error start_afresh(const std::filesystem::path& program, char** argv,
   return errno_error("cannot start " + program.string() + " again");
 }
 
+bool was_started_afresh() {
+  return std::getenv(kVariable) != nullptr;
+}
+
 protocol::CheckInReply inherited_fleet() {
   const char* text = std::getenv(kVariable);
   std::istringstream numbers(text != nullptr ? text : "");

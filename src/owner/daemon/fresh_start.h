@@ -13,6 +13,7 @@ namespace poolkv::owner {
 Error start_afresh(const std::filesystem::path& program, char** argv,
                    const protocol::CheckInReply& successor);
 
+bool was_started_afresh();
 // Blank unless `start_afresh` has started this run.
 protocol::CheckInReply inherited_fleet();
 

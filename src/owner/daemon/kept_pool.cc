@@ -215,14 +215,15 @@ void KeptPool::deposit_pool() {
   deposit_.put(kPoolParcel, parcel_with(encode(note), {&file_->file()}));
 }
 
-Environment KeptPool::environment(Host& host, transfer::Transport& transport) {
+Environment KeptPool::environment(Host& host, transfer::Transport& transport, Drive* drive) {
   return {.host = host,
           .shared_index = *pool_,
           .transport = transport,
           .table = std::move(table_),
           .former_workers = former_workers_->ids(),
           .former_hits_end = former_hits_end_,
-          .former_transfers_end = former_transfers_end_};
+          .former_transfers_end = former_transfers_end_,
+          .drive = drive};
 }
 
 void KeptPool::add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases) {

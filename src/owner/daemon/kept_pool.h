@@ -19,7 +19,7 @@ class KeptPool {
   pool::Pool& pool() const { return *pool_; }
   TableFile::LastWords& last_words() const { return file_->last_words(); }
   // Once.
-  Environment environment(Host& host, transfer::Transport& transport);
+  Environment environment(Host& host, transfer::Transport& transport, Drive* drive);
 
   // Before the worker gets any file.
   void add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases);

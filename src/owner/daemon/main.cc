@@ -11,6 +11,20 @@
 namespace poolkv::owner {
 namespace {
 
+// Null without a disk.
+Result<std::unique_ptr<FileDrive>> create_drive(const Options& options) {
+  const Result<std::optional<DriveOptions>> given = drive_options(options);
+  if (!given) {
+    return given.error();
+  }
+  if (!*given) {
+    return std::unique_ptr<FileDrive>();
+  }
+  DriveOptions drive = **given;
+  drive.is_fresh |= was_started_afresh();
+  return FileDrive::create(std::move(drive));
+}
+
 // The pool comes last, since it takes long and the other mistakes should be told first.
 Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
   if (options.encrypt_data && !endpoints.credentials) {
@@ -29,6 +43,10 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
   if (!gateway) {
     return gateway.error();
   }
+  auto drive = create_drive(options);
+  if (!drive) {
+    return drive.error();
+  }
   auto pool = KeptPool::open(options);
   if (!pool) {
     return pool.error();
@@ -40,7 +58,8 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
                        std::move(endpoints.listening),
                        std::move(*pool),
                        std::move(*gateway),
-                       inherited_fleet()};
+                       inherited_fleet(),
+                       std::move(*drive)};
 }
 
 // Everything is given back by the time that it returns: the pool, the ports and the socket.
@@ -88,6 +107,7 @@ int run(const Options& options, char** argv) {
 }  // namespace poolkv::owner
 
 int main(int argc, char** argv) {
+  poolkv::owner::run_if_disk_process(argc, argv);
   poolkv::owner::Options options;
   poolkv::service::Flags flags("poolkv-owner",
                                "Holds one host's part of the pool, and serves its workers.");

@@ -11,6 +11,30 @@ void add_waits(const std::string& name, const std::string& help, const pool::Wai
                 static_cast<double>(waits.nanoseconds) / 1e9, std::move(labels));
 }
 
+// All zeros without a disk, so that one dashboard suits every fleet.
+void add_disk(const protocol::DiskReport& disk, service::Metrics& out) {
+  for (const std::string_view state : protocol::kDiskStates) {
+    out.gauge("owner_disk_state", "1 for the state that the disk is in.",
+              state == name_of(disk.state) ? 1 : 0, {{"state", std::string(state)}});
+  }
+  out.gauge("owner_disk_bytes", "The size of the disk.", disk.size_bytes);
+  out.gauge("owner_disk_saved_bytes", "The room that saved copies take up there.",
+            disk.saved_bytes);
+  out.gauge("owner_disk_copies", "Saved copies on the disk.", disk.copies);
+  out.counter("owner_disk_hits_total", "Values loaded from the disk, for a reader on any host.",
+              disk.hits);
+  out.counter("owner_disk_hit_bytes_total", "The bytes of those.", disk.hit_bytes);
+  out.counter("owner_disk_read_bytes_total", "Bytes read from the disk, also for checks.",
+              disk.read_bytes);
+  out.counter("owner_disk_written_bytes_total", "Bytes written to the disk.", disk.written_bytes);
+  out.counter("owner_disk_skipped_bytes_total",
+              "Bytes left unwritten, for lack of write limit, speed or room.", disk.skipped_bytes);
+  out.counter("owner_disk_evictions_total", "Values evicted to make room on the disk.",
+              disk.evictions);
+  out.counter("owner_disk_errors_total", "Errors of the disk, and wrong bytes from it.",
+              disk.errors);
+}
+
 }  // namespace
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out) {
@@ -122,6 +146,7 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.gauge("owner_workers", "Workers that are attached.", report.workers);
   out.gauge("owner_oldest_lease_seconds", "The age of the oldest read lease.",
             report.oldest_lease_seconds);
+  add_disk(*report.disk, out);
 }
 
 void add_metrics(const std::vector<protocol::NamespaceStatus>& namespaces, service::Metrics& out) {
