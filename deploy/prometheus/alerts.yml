@@ -142,6 +142,20 @@ groups:
         annotations:
           summary: "Copies on {{ $labels.instance }} have been damaged, or are missing."
 
+      - alert: PoolkvOwnerDiskOutOfOrder
+        expr: poolkv_owner_disk_state{state!~"none|working"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is {{ $labels.state }}, which costs hits."
+
+      - alert: PoolkvOwnerDiskErrors
+        expr: increase(poolkv_owner_disk_errors_total[15m]) > 0
+        for: 0m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has given errors or wrong bytes."
+
       - alert: PoolkvCredentialsExpiring
         expr: min(poolkv_credentials_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

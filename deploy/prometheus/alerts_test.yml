@@ -198,6 +198,27 @@ tests:
           - exp_labels: {severity: ticket, result: corrupt, instance: a}
             exp_annotations:
               summary: a was sent bytes that failed their checksum.
+  - name: One disk pauses, one hangs, one gives an error, and one owner has none
+    interval: 1m
+    input_series:
+      - {series: 'poolkv_owner_disk_state{instance="a",state="stalled"}', values: 0 1 1 0x10}
+      - {series: 'poolkv_owner_disk_state{instance="b",state="stalled"}', values: 0 1x12}
+      - {series: 'poolkv_owner_disk_state{instance="c",state="working"}', values: 1x13}
+      - {series: 'poolkv_owner_disk_state{instance="d",state="none"}', values: 1x13}
+      - {series: 'poolkv_owner_disk_errors_total{instance="c"}', values: 0x5 1x7}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: PoolkvOwnerDiskOutOfOrder}
+      - eval_time: 10m
+        alertname: PoolkvOwnerDiskOutOfOrder
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: b, state: stalled}
+            exp_annotations: {summary: "The disk of b is stalled, which costs hits."}
+      - {eval_time: 2m, alertname: PoolkvOwnerDiskErrors}
+      - eval_time: 10m
+        alertname: PoolkvOwnerDiskErrors
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: c}
+            exp_annotations: {summary: The disk of c has given errors or wrong bytes.}
   - name: The certificates end on day 30 and one hour
     interval: 1m
     input_series:

@@ -51,6 +51,8 @@ def add_credentials(api, namespace, folder, *roles):
         ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,742.
         ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
         ("owners.socketFolder=/run", "such as /run/poolkv"),
+        ("owners.disk.size=1TB", "owners.disk.size is 1TB"),
+        ("owners.disk.size=1Ti,owners.disk.folder=/mnt", "such as /mnt/ssd/poolkv"),
         ("owners.pools=1Gi", "'pools' not allowed"),
         ("masters.count=0", "'/masters/count': minimum: got 0, want 1"),
         ("fleet.replicas=5", "'/fleet/replicas': maximum: got 5, want 4"),
@@ -89,6 +91,19 @@ def test_the_memory_limit_counts_the_pool(api):
     (owner,) = owners["spec"]["template"]["spec"]["containers"]
     assert "--pool=65536MiB" in owner["command"]
     assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1) * 1024}Mi"}
+
+
+def test_an_owner_gets_a_folder_of_its_node_as_its_disk_and_memory_for_its_records(api) -> None:
+    assert "disk" not in json.dumps(render(api)["DaemonSet"])
+    values = "--set=owners.pool=64Gi,owners.disk.size=512Gi,owners.disk.folder=/mnt/poolkv"
+    pod = render(api, values)["DaemonSet"]["spec"]["template"]["spec"]
+    (owner,) = pod["containers"]
+    flags = {"--disk=/var/cache/poolkv", "--disk-size=524288MiB", "--disk-write-limit=256MiB"}
+    assert flags <= {*owner["command"]}
+    assert {"name": "disk", "mountPath": "/var/cache/poolkv"} in owner["volumeMounts"]
+    assert pod["volumes"][0]["hostPath"]["path"] == "/mnt/poolkv"
+    assert pod["initContainers"][1]["command"] == ["chown", "poolkv", "/var/cache/poolkv"]
+    assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1 + 1) * 1024}Mi"}
 
 
 def test_nodes_with_the_label_get_a_cache_only_owner_and_nothing_else(api) -> None:

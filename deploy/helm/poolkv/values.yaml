@@ -47,7 +47,8 @@ masters:
 
 owners:
   pool: 8Gi
-  memoryLimit: ""  # The pool counts towards it. By default, the pool, a sixteenth more, and 1Gi.
+  memoryLimit: ""  # The pool counts towards it. By default, the pool, a sixteenth more, 1Gi,
+                   # and a 512th of the disk.
   cpu: 2           # A request, with no limit.
   socketFolder: /run/poolkv  # On the node. Engines' pods mount it.
   # If true, values bypass the pods' network; that gain was not measured. Off, since it opens ports
@@ -62,6 +63,11 @@ owners:
   # Off, since Kubernetes stops all of those at once, which refuses puts and evicts values. Turn it
   # on for an upgrade that is their remedy. See journal/bug-57-all-owners-stop-at-once.md.
   replaceUnready: false
+  # A local SSD behind each pool: see docs/operating/disk.md. Off without a size.
+  disk:
+    size: ""                   # Such as 512Gi.
+    folder: /var/cache/poolkv  # On the node.
+    writeLimit: 256Mi          # Each second, on average. 0 for none.
   # For nodes that only route. Their owners hold no saved copies, and need only a small pool.
   cacheOnly:
     nodeLabel: ""  # The key of the label that those nodes have, such as example.com/router.

@@ -39,10 +39,16 @@ app.kubernetes.io/component: {{ last . }}
 {{- define "poolkv.ownerLimitMiB" -}}
 {{- $pool := include "poolkv.poolMiB" . -}}
 {{- $limit := int64 (include "poolkv.usualLimitMiB" $pool) -}}
+{{- /* For the records of the copies on a disk, if those have 256 KiB or more. */ -}}
+{{- $disk := 0 -}}
+{{- with (.Values.owners.disk).size -}}
+{{- $disk = div (include "poolkv.mebibytes" (list "owners.disk.size" .)) 512 -}}
+{{- end -}}
+{{- $limit = add $limit $disk -}}
 {{- with .Values.owners.memoryLimit -}}
 {{- $limit = int64 (include "poolkv.mebibytes" (list "owners.memoryLimit" .)) -}}
 {{- /* With less, an owner would refuse to start (src/pool/overhead.h). */ -}}
-{{- $least := add $pool (div $pool 18) 768 -}}
+{{- $least := add $pool (div $pool 18) 768 $disk -}}
 {{- if lt $limit $least -}}
 {{- fail (printf "owners.memoryLimit is %s, and the pool of %s counts towards it; give at least %dMi, leave it empty, or choose a smaller owners.pool" . $.Values.owners.pool $least) -}}
 {{- end -}}
@@ -78,11 +84,14 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
-{{/* Kubernetes makes the folder for root. Only the owner's user may be able to put a socket in it. */}}
-{{- define "poolkv.takeSocketFolder" -}}
-- name: socket-folder
-  {{- include "poolkv.image" . | nindent 2 }}
-  command: [chown, poolkv, /run/poolkv]
+{{/*
+Takes the root context, a volume and its path. Kubernetes makes a node's folder for root, and only
+the owner's user may be able to put files in it.
+*/}}
+{{- define "poolkv.takeFolder" -}}
+- name: {{ index . 1 }}-folder
+  {{- include "poolkv.image" (first .) | nindent 2 }}
+  command: [chown, poolkv, {{ last . }}]
   securityContext:
     runAsNonRoot: false
     runAsUser: 0
@@ -90,7 +99,7 @@ securityContext:
     readOnlyRootFilesystem: true
     capabilities: {drop: [ALL], add: [CHOWN]}
   volumeMounts:
-    - {name: socket, mountPath: /run/poolkv}
+    - {name: {{ index . 1 }}, mountPath: {{ last . }}}
 {{- end }}
 
 {{/* Takes the root context and the values of masters or of owners. */}}

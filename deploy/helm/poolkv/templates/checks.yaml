@@ -8,6 +8,9 @@
 {{- if not (regexMatch "^/.*poolkv[^/]*$" .Values.owners.socketFolder) }}
 {{- fail "the owner takes owners.socketFolder over, so give an absolute path whose last part has \"poolkv\" in it, such as /run/poolkv" }}
 {{- end }}
+{{- if and (.Values.owners.disk).size (not (regexMatch "^/.*poolkv[^/]*$" (toString .Values.owners.disk.folder))) }}
+{{- fail "the owner takes owners.disk.folder over, so give an absolute path whose last part has \"poolkv\" in it, such as /mnt/ssd/poolkv" }}
+{{- end }}
 {{- $enough := sub .Values.masters.count (mod (add1 .Values.masters.count) 2) }}
 {{- $voters := int .Values.fleet.shardReplicas }}
 {{- if and .Values.founding (gt $voters 0) (lt $voters $enough) (not .Values.fleet.acceptLossByAMinority) }}

@@ -21,7 +21,7 @@ spec:
       {{- include "poolkv.ownersNodes" . | nindent 6 }}
       shareProcessNamespace: true
       terminationGracePeriodSeconds: 610
-      initContainers: {{- include "poolkv.takeSocketFolder" . | nindent 8 }}
+      initContainers: {{- include "poolkv.takeFolder" (list . "socket" "/run/poolkv") | nindent 8 }}
       containers:
         - name: keeper
           {{- include "poolkv.container" . | nindent 10 }}

@@ -3,6 +3,7 @@
 {{- $selector := include "poolkv.selector" (list . "owner") }}
 {{- $pool := include "poolkv.poolMiB" . }}
 {{- $memory := printf "%sMi" (include "poolkv.ownerLimitMiB" .) }}
+{{- $hasDisk := and ($owners.disk).size (not .isCacheOnly) }}
 {{- if .isCacheOnly }}
 {{- $selector = include "poolkv.selector" (list . "cache-only-owner") }}
 {{- $pool = include "poolkv.mebibytes" (list "owners.cacheOnly.pool" $owners.cacheOnly.pool) }}
@@ -34,7 +35,10 @@ spec:
       hostNetwork: {{ $owners.hostNetwork }}
       dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: {{ add 5 $owners.drainSeconds $owners.lastCopySeconds }}
-      initContainers: {{- include "poolkv.takeSocketFolder" . | nindent 8 }}
+      initContainers: {{- include "poolkv.takeFolder" (list . "socket" "/run/poolkv") | nindent 8 }}
+        {{- if $hasDisk }}
+        {{- include "poolkv.takeFolder" (list . "disk" "/var/cache/poolkv") | nindent 8 }}
+        {{- end }}
       containers:
         - name: owner
           {{- include "poolkv.container" . | nindent 10 }}
@@ -50,6 +54,11 @@ spec:
             - --socket-group=poolkv
             - --pool={{ $pool }}MiB
             - --drain-timeout={{ $owners.drainSeconds }}s
+            {{- if $hasDisk }}
+            - --disk=/var/cache/poolkv
+            - --disk-size={{ include "poolkv.mebibytes" (list "owners.disk.size" $owners.disk.size) }}MiB
+            - --disk-write-limit={{ with $owners.disk.writeLimit }}{{ include "poolkv.mebibytes" (list "owners.disk.writeLimit" .) }}MiB{{ else }}0{{ end }}
+            {{- end }}
             {{- if .isCacheOnly }}
             - --cache-only
             {{- else if $owners.keepPools }}
@@ -78,7 +87,14 @@ spec:
           volumeMounts:
             - {name: socket, mountPath: /run/poolkv}
             - {name: credentials, mountPath: /etc/poolkv/owner, readOnly: true}
+            {{- if $hasDisk }}
+            - {name: disk, mountPath: /var/cache/poolkv}
+            {{- end }}
       volumes:
+        {{- if $hasDisk }}
+        - name: disk
+          hostPath: {path: {{ quote $owners.disk.folder }}, type: DirectoryOrCreate}
+        {{- end }}
         - name: socket
           hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}
         - name: credentials
