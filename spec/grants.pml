@@ -3,7 +3,8 @@
  * The key's versions are numbered in the order of the log. `told` is the newest that anybody, on
  * any host, has heard of. The key is linearizable if no get returns a version older than `told` was
  * when the get began. The other owners appear only as those who are told. To keep the
- * search small, the owner is a holder, and drops copies, only for the first value in its first epoch.
+ * search small, the owner is a holder, drops copies, pauses and keeps a lease only for the first
+ * value in its first epoch.
  *
  * The leader is a writer, and a link thread that answers by itself and leaves word in its lane.
  *
@@ -16,7 +17,7 @@
  *   BREAK=7   a new term starts a new epoch: a renewal gives up all earlier leases
  *   BREAK=8   what an owner published or was granted in an older epoch is void
  *   BREAK=9   a confirmation counts only for the epoch and the value that it names
- *   BREAK=10  a lease that has lapsed is not renewed within its epoch
+ *   BREAK=10  an epoch whose revocations are skipped is not renewed
  *   BREAK=11  a lease is counted from when its renewal was sent
  *   BREAK=12  a revocation voids a fetch under way
  *   BREAK=13  not-found is taken only from a lookup sent after the get began
@@ -32,6 +33,8 @@
  *   BREAK=22  only the writer answers for a key that has a tombstone
  *   BREAK=23  a lane keeps its order, so no Forget passes a later grant
  *   BREAK=24  a revocation is timed from when it was posted, and not from when its value ended
+ *   BREAK=25  a renewal that keeps the last leader's lease does not end the new leader's wait
+ *   BREAK=26  an owner whose lease has only paused is not waited for, but is sent its revocations
  */
 #ifndef BREAK
 #define BREAK 0
@@ -64,6 +67,7 @@ byte term;
 bool inherited;      /* an earlier leader's lease may still run */
 byte session;        /* the owner's epoch, as last heard */
 bool session_leased;
+bool paused;         /* that lease has run out, and its epoch goes on */
 byte granted = NONE; /* the version on which the owner has a grant */
 bool revoking;
 bool was_holder;
@@ -79,6 +83,7 @@ mtype = { Idle, Asked, Renewed };
 mtype renewal = Idle;
 byte renewal_term, renewal_epoch;
 bool renewal_is_later; /* than the last revocation */
+bool renewal_keeps;    /* the last leader's lease */
 
 /* The owner, and what its workers see. */
 byte owner_term, epoch = 1;
@@ -86,6 +91,7 @@ bool leased;
 byte lease_term;
 bool lease_is_later;
 byte published = NONE, fetching = NONE;
+byte earlier = NONE; /* what workers still find under the last leader's lease */
 bool looking;
 byte joined = NONE; /* `told` when a get joined the lookup after it was sent */
 
@@ -93,12 +99,13 @@ byte joined = NONE; /* `told` when a get joined the lookup after it was sent */
 #define WAITS ((GRANT_ENDED && RULE(1)) || (inherited && RULE(2)))
 #define SETTLED (tombstone == 0 || !WAITS)
 #define REVOKE_UNDER_WAY(e) (to_owner[e % 2] ?? [Revoke, eval(e), _])
-#define MAY_HOLD_LEASE (session_leased || inherited)
+#define MAY_HOLD_LEASE ((session_leased && !paused) || inherited)
 
 inline forget_renewal() {
   renewal = Idle;
   renewal_term = 0;
   renewal_epoch = 0;
+  renewal_keeps = false;
   renewal_is_later = false
 }
 
@@ -125,6 +132,7 @@ inline empty_lane() {
 
 /* What the lane holds of an epoch or a term that is over counts for nothing. */
 inline forget_session() {
+  paused = false;
   forget_grants();
   lane_forget = false;
   lane_grant = NONE
@@ -137,6 +145,7 @@ inline time_revocation(is_now) {
 
 /* Time passes, until every lease already given in a term below `bound` has run out. */
 inline outlive_leases(bound) {
+  earlier = NONE;
   leased = leased && lease_term >= bound;
   if
   :: renewal == Renewed && renewal_term < bound && RULE(11) -> forget_renewal()
@@ -144,7 +153,8 @@ inline outlive_leases(bound) {
   fi
 }
 
-inline start_epoch() {
+inline start_epoch(keeps_lease) {
+  earlier = (keeps_lease && leased && epoch == 1 && published == 1 -> published : NONE);
   epoch++;
   holds = false;
   leased = false;
@@ -246,6 +256,7 @@ active proctype leader() {
 end:
   do
   :: d_step { SETTLED -> told = version } /* acknowledges a write, or answers another owner */
+  :: d_step { paused && !inherited -> told = version }
   :: d_step { GRANT_ENDED && !revoking && nfull(to_owner[session % 2]) ->
        revoking = true;
        time_revocation(RULE(24));
@@ -260,6 +271,7 @@ end:
   :: leader_receives(0)
   :: leader_receives(1)
   :: d_step { renewal == Asked && renewal_term == term && (enrolled || !RULE(17)) && !fenced &&
+              (!paused || !GRANT_ENDED || revoking || !RULE(26)) &&
               (renewal_epoch > session ||
                (renewal_epoch == session && (session_leased || !RULE(10)))) ->
        if
@@ -268,9 +280,17 @@ end:
        fi;
        session = renewal_epoch;
        session_leased = true;
-       inherited = false;
+       inherited = inherited && renewal_keeps && RULE(25);
        renewal = Renewed;
-       renewal_is_later = revoking || REVOKE_UNDER_WAY(session) || (GRANT_ENDED && !RULE(24)) }
+       renewal_is_later = revoking || REVOKE_UNDER_WAY(session) || (GRANT_ENDED && !RULE(24));
+       if
+       :: paused && GRANT_ENDED -> forget_grants()
+       :: else
+       fi;
+       paused = false }
+  :: d_step { session_leased && !paused && session == 1 && granted == 1 ->
+       outlive_leases(term + 1);
+       paused = true }
   :: d_step { revoking -> /* the lease runs out as it stood when the revocation was sent */
        leased = leased && lease_is_later;
        if
@@ -278,7 +298,7 @@ end:
        :: else
        fi;
        forget_grants() }
-  :: d_step { session_leased -> /* the lease lapses */
+  :: d_step { session_leased -> /* the lease lapses for good */
        outlive_leases(term + 1);
        session_leased = false;
        forget_session() }
@@ -330,6 +350,7 @@ end:
   :: d_step { renewal == Idle ->
        renewal = Asked;
        renewal_term = owner_term;
+       renewal_keeps = (earlier != NONE);
        renewal_epoch = epoch }
   :: d_step { renewal == Renewed && renewal_epoch == epoch &&
               !(renewal_is_later && REVOKE_UNDER_WAY(epoch) && RULE(18)) ->
@@ -338,13 +359,14 @@ end:
        lease_term = renewal_term;
        forget_renewal() }
   :: d_step { renewal != Idle -> forget_renewal() } /* lost or refused */
-  :: d_step { epoch < LAST_EPOCH -> start_epoch() } /* a broken link, or word of a lapse */
+  :: d_step { epoch < LAST_EPOCH -> start_epoch(false) } /* a broken link, or word of a lapse */
   :: d_step { epoch < LAST_EPOCH && owner_term < term ->
        owner_term++;
        if
-       :: RULE(7) -> start_epoch()
+       :: RULE(7) -> start_epoch(true)
        :: else
        fi }
+  :: d_step { earlier != NONE -> earlier = NONE }
   :: d_step { !looking && fetching == NONE && published == NONE && nfull(to_leader[epoch % 2]) ->
        looking = true;
        to_leader[epoch % 2] ! Lookup, epoch, 0 }
@@ -365,6 +387,7 @@ end:
   do
   :: d_step { leased && published != NONE -> assert(published >= told) }
   :: d_step { leased && fetching != NONE -> assert(fetching >= told) }
+  :: d_step { earlier != NONE -> assert(earlier >= told) }
   :: d_step { looking -> joined = told }
   od
 }

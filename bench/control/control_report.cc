@@ -119,6 +119,8 @@ void report_totals(const Tally& tally, Report& report) {
 
 void report_fault(const Tally& tally, Time began, Report& report) {
   report_waits("after_fault", tally.after_fault.waits, report);
+  report.set("after_fault.renewal_us", tally.after_fault.renewals);
+  report.set("after_fault.own_lateness_us", tally.after_fault.lateness);
   report.set("after_fault.refused_lookups", tally.after_fault.refused_lookups);
   report.set("after_fault.refused_writes", tally.after_fault.refused_writes);
   report.set("after_fault.leases_lost", tally.after_fault.leases_lost);

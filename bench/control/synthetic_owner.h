@@ -129,6 +129,7 @@ class SyntheticOwner : private net::LinkEvents {
   void reclaim();
   void on_claim_answered(GroupId shard, WriteId value, bool is_saved);
   void on_cut_off(GroupId shard);
+  void on_lease_shown(GroupId shard, Time deadline);
   void on_serving(GroupId shard);
 
   size_t keys_under_way() const { return lookups_.size() + probes_.keys_awaited(); }
@@ -166,7 +167,7 @@ class SyntheticOwner : private net::LinkEvents {
   Incarnation predecessor_{};
   uint16_t shards_to_claim_ = 0;
   size_t unreclaimed_ = 0;  // Of the other shards.
-  absl::flat_hash_set<GroupId> served_;
+  absl::flat_hash_map<GroupId, Time> shown_deadlines_;
   Ticker renewals_;
   bool is_busy_ = false;
   Time alarm_ = Time::max();

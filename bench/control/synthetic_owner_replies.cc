@@ -132,7 +132,7 @@ void SyntheticOwner::update_copies(const Digest& digest, const Asked& asked,
   }
 }
 
-// The lookup stays in flight, and brings the grant later.
+// A lookup that is in flight stays so, and one that wants a grant is sent when it can be.
 void SyntheticOwner::on_verdict(const Digest& digest, const protocol::Vote& verdict) {
   Asked& asked = lookups_.at(digest);
   ++commons_.step->quorum_reads;
@@ -143,6 +143,9 @@ void SyntheticOwner::on_verdict(const Digest& digest, const protocol::Vote& verd
     check(digest, asked.key, asked.then, present != nullptr ? &present->value : nullptr);
   }
   end_wait(digest, asked);
+  if (!asked.is_sent && !asked.wants_grant) {
+    lookups_.erase(digest);
+  }
 }
 
 // A restore stops at a key whose value is ending. The answer is still checked when it comes.

@@ -223,6 +223,7 @@ void Leader::tick(Time now) {
   }
   if (now >= give_up_at_ + context_.patience &&
       (enforced(Safeguard::kLeaderLease) || phase_ != Phase::kServing)) {
+    context_.counters.steps_down += phase_ != Phase::kHandingOver ? 1 : 0;
     raft_.step_down();
     return;
   }
@@ -294,7 +295,8 @@ void Leader::compare_reach(Time now) {
 // The target's election overrides the followers' promises, however late it comes. So the lease
 // is given up first, and for the rest of the term.
 void Leader::hand_over(const Transfer& transfer, Time now) {
-  if (transfer.is_relief) {
+  if (!transfer.trouble.empty()) {
+    context_.counters.last_trouble = transfer.trouble;
     context_.fitness.on_relieved(now);
     ++context_.counters.reliefs;
   }

@@ -15,11 +15,12 @@ namespace poolkv::protocol {
 // ---- From the owner.
 
 // Opens or extends a serving lease. It names the leader's term, which proves that the owner has
-// given up every lease of an earlier one.
+// given up every lease of an earlier one, unless it says otherwise.
 struct Renew {
   Term term{};
   Time sent;  // On the owner's clock; only echoed.
   Fill fill;
+  Since<Format::k11, bool> keeps_earlier_lease;
 };
 
 struct Lookup {

@@ -38,6 +38,8 @@ struct Value {
   WriteId id;
   uint32_t size = 0;
   uint32_t checksum = 0;
+
+  bool operator==(const Value&) const = default;
 };
 
 // What a shard keeps for a key.

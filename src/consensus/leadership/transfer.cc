@@ -164,6 +164,21 @@ std::optional<MasterId> better_leader(const Situation& at, Random& random) {
                                                        : std::nullopt;
 }
 
+std::string_view trouble_of(const Situation& at) {
+  if (at.context.log.is_stalled()) {
+    return "its disk is stalled or full";
+  }
+  if (at.context.fitness.is_starved()) {
+    return "it gets too little of its cores";
+  }
+  if (!is_unreached(at)) {
+    return {};
+  }
+  return at.context.hears_root
+             ? "owners do not reach it; check its firewall, and the address that they know it by"
+             : "it is out of step with the root; check its links to the other masters";
+}
+
 }  // namespace
 
 std::optional<Transfer> choose_transfer(const Situation& at, Random& random) {
@@ -173,16 +188,14 @@ std::optional<Transfer> choose_transfer(const Situation& at, Random& random) {
     std::vector<MasterId> able = at.members.voters;
     std::erase_if(able, [&](MasterId voter) { return !could_commit(at, voter); });
     if (const auto target = last_resort(at, able, random)) {
-      return Transfer{.target = *target, .is_relief = true};
+      return Transfer{.target = *target, .trouble = "its quorum needs a stalled disk"};
     }
   }
   const auto target = at.is_serving ? better_leader(at, random) : std::nullopt;
   if (!target) {
     return std::nullopt;
   }
-  return Transfer{.target = *target,
-                  .is_relief = at.context.fitness.is_starved() || is_unreached(at) ||
-                               at.context.log.is_stalled()};
+  return Transfer{.target = *target, .trouble = trouble_of(at)};
 }
 
 bool has_transfer_target(const Situation& at) {

@@ -23,7 +23,7 @@ struct Situation {
 
 struct Transfer {
   MasterId target{};
-  bool is_relief = false;  // The leader cannot serve.
+  std::string_view trouble;  // Why the leader cannot serve, if that is the reason.
 };
 
 // Empty if the leader should stay.

@@ -67,7 +67,7 @@ class Master : public consensus::Application {
  private:
   using Unanswered = std::pair<LinkId, protocol::CheckIn>;
 
-  void take(LinkId link, const protocol::ToMaster& message, Time now);
+  void take(LinkId link, const protocol::ToMaster& message, bool is_answered, Time now);
   Absences absences_in(const protocol::MasterStatus& own,
                        const consensus::Stoppage& stoppage) const;
   void answer_status_requests(Time now);
@@ -76,7 +76,7 @@ class Master : public consensus::Application {
   Time next_round() const;
   void make_round(Time now);
   protocol::CheckInReply check_in_reply_for(const protocol::CheckIn& check_in) const;
-  void take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now);
+  void take_check_in(LinkId link, const protocol::CheckIn& check_in, bool is_answered, Time now);
   std::vector<protocol::Standing> standings(const std::vector<ObservedCommit>& by_group) const;
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);

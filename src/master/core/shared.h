@@ -4,6 +4,7 @@
 
 #include "master/core/crew.h"
 #include "master/core/frontend/inbox.h"
+#include "master/core/frontend/usual_check_in_reply.h"
 #include "master/core/membership/fleet_state.h"
 
 namespace poolkv::master {
@@ -63,6 +64,7 @@ struct Shared {
   // One for every possible id, so that finding a shard takes no lock. Each is set once.
   std::vector<std::atomic<Shard*>> shards{size_t{std::numeric_limits<uint16_t>::max()} + 1};
   Inbox inbox;
+  UsualCheckInReply usual_check_in_reply;
 };
 
 }  // namespace poolkv::master

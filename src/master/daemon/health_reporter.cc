@@ -127,9 +127,11 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
     spdlog::info("called an election for want of a leader");
   }
   if (node.counters.reliefs != node_.counters.reliefs) {
-    spdlog::warn(
-        "this master cannot serve its groups, so it hands them over; check its cores, its disk, "
-        "its firewall, its links to the other masters, and the address that owners know it by");
+    spdlog::warn("this master cannot serve its groups, so it hands them over: {}",
+                 node.counters.last_trouble);
+  }
+  if (node.counters.steps_down != node_.counters.steps_down) {
+    spdlog::warn("stepped down, since no quorum answered in time");
   }
   if (node.leads != node_.leads) {
     spdlog::info("leads {} groups", node.leads);

@@ -52,7 +52,9 @@ class EventLoop {
   bool run_until(const std::function<bool()>& done, Time deadline);
 
  private:
-  using Events = std::array<epoll_event, 128>;  // As many as one round takes.
+  // As many as one round takes. A thread that is behind should read all its links before it sends
+  // what could have ridden with their answers.
+  using Events = std::array<epoll_event, 1024>;
 
   int take_events(Events& events, int timeout_ms);
   void run_handlers(std::span<const epoll_event> events);

@@ -155,10 +155,41 @@ TEST_F(LanesTest, ALeaseThatTheWriterHasEndedIsNotRenewedByAnOldClock) {
   const Time read_before_a_stall = now_;
   now_ += 2 * protocol::kServingLease;
   run_writer();
-  ASSERT_THAT(heard(), ElementsAre(is<protocol::Lapsed>()));
   now_ = read_before_a_stall;
   renew();
   EXPECT_THAT(heard(), IsEmpty());
+}
+
+TEST_F(LanesTest, ALateRenewalKeepsItsEpochAndComesBehindWhatWasRevokedMeanwhile) {
+  now_ += 2 * protocol::kServingLease;
+  run_writer();
+  commit(kDelete);
+  run_writer();
+  renew();
+  run_writer();
+  EXPECT_THAT(heard(), ElementsAre(is<protocol::Revoke>(), is<protocol::Decided>(),
+                                   is<protocol::Renewed>()));
+}
+
+TEST_F(LanesTest, AnEpochEndsOnceItsOwnerHasLongBeenSilent) {
+  now_ += 6 * protocol::kServingLease;
+  run_writer();
+  renew();
+  run_writer();
+  EXPECT_THAT(heard(), ElementsAre(is<protocol::Lapsed>(), is<protocol::Lapsed>()));
+}
+
+TEST_F(LanesTest, ANewLeaderSettlesNothingWhileAnOwnerKeepsItsEarlierLease) {
+  shard_.follow();
+  shard_.lead(successor(kTerm), now_);
+  commit(kDelete);
+  run_writer();
+  for (const bool keeps : {true, true, false}) {
+    now_ += protocol::kRenewalInterval;
+    send(protocol::Renew{successor(kTerm), now_, {}, keeps});
+    run_writer();
+    EXPECT_THAT(heard(), Contains(is<protocol::Decided>()).Times(keeps ? 0 : 1));
+  }
 }
 
 TEST_F(LanesTest, NothingIsAnsweredOnceTheLeaderHasBeenToldToFollow) {

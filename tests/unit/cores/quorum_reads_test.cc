@@ -149,6 +149,23 @@ TEST_F(QuorumReadsTest, WithoutALeaderTheVotersAreAskedAtOnce) {
   EXPECT_EQ(pass(0s), "234567");
 }
 
+TEST_F(QuorumReadsTest, AShardsKeysShareAMessageAndAreEachDecidedByTheirOwnVotes) {
+  state_.format = kNewestFormat;
+  reads_.watch({3, 4});
+  reads_.watch(kKey);
+  EXPECT_EQ(pass(kDelay), "234567");
+  const auto answer_both = [&](uint32_t master, Vote first, Vote second) {
+    reads_.on_answer(LinkId{master}, {id_, MasterId{master}, Term{2}, masters({1, 2, 3, 4, 5}), 0,
+                                      first, std::vector{second}});
+  };
+  answer(2, value(1));
+  answer_both(3, value(1), Absent{});
+  answer_both(4, value(1), Absent{});
+  EXPECT_TRUE(is_decided<Present>() && reads_.is_watching());
+  answer_both(5, value(2), Absent{});
+  EXPECT_TRUE(is_decided<Absent>() && !reads_.is_watching());
+}
+
 TEST_F(QuorumReadsTest, AMajorityMustAgreeOnTheValue) {
   start_round();
   answer(2, value(1));

@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "master/core/frontend/link_queue.h"
 #include "master/core/frontend/load_shedder.h"
+#include "master/core/frontend/usual_check_in_reply.h"
 #include "master/core/lanes/doorbell.h"
 #include "newest_format.h"
 
@@ -20,8 +23,9 @@ class LoadShedderTest : public testing::Test {
       shedder_.begin_visit(last_laps_[link], kLinks, now_);
       for (int frame = 0; frame < 10; ++frame) {
         shedder_.begin_frame(now_);
-        served[link] += shedder_.admits_reads() ? 1 : 0;
-        now_ += (shedder_.admits_reads() ? work : refusing) / (10 * int{kLinks});
+        const bool is_admitted = shedder_.admit_reads(1);
+        served[link] += is_admitted ? 1 : 0;
+        now_ += (is_admitted ? work : refusing) / (10 * int{kLinks});
       }
     }
     shedder_.end_round(now_);
@@ -42,10 +46,14 @@ class LoadShedderTest : public testing::Test {
   Time now_{1s};
 };
 
-TEST_F(LoadShedderTest, ShedsSavesByDegreesAndAllOfThemBeforeAnyRead) {
-  EXPECT_EQ(saves_after_laps_of(40ms), kAll);
-  EXPECT_EQ(saves_after_laps_of(115ms), 50);
-  EXPECT_EQ(saves_after_laps_of(200ms), 0);
+TEST_F(LoadShedderTest, SavesLoseTheShareThatReadsDo) {
+  EXPECT_EQ(saves_after_laps_of(200ms), kAll);
+  for (const Duration work : {500ms, 1000ms}) {
+    const std::vector<int> served = lap(work);
+    lap(work);
+    EXPECT_EQ(shedder_.admitted_saves(), std::reduce(served.begin(), served.end()) / 10);
+    EXPECT_NEAR(shedder_.admitted_saves(), 100.0 * LoadShedder::kLongestLap / work, 2);
+  }
 }
 
 TEST_F(LoadShedderTest, NoLapIsLongAndEveryLinkHasAShareOfIt) {
@@ -71,13 +79,9 @@ TEST_F(LoadShedderTest, ReadsRecoverAtOnceAndSavesAfterAFewShortLaps) {
   EXPECT_EQ(saves_after_laps_of(1ms), kAll);
 }
 
-TEST_F(LoadShedderTest, OneLongLapShedsSavesOnlyIfItWasLongEnoughToRefuseReads) {
-  for (const auto& [work, saves] : {std::pair(140ms, kAll), std::pair(400ms, Percent{0})}) {
-    saves_after_laps_of(1ms);
-    lap(work);
-    lap(1ms);
-    EXPECT_EQ(shedder_.admitted_saves(), saves);
-  }
+TEST_F(LoadShedderTest, ALapThatRefusalsCannotShortenShedsAllSavesBeforeItEnds) {
+  lap(500ms, 500ms);
+  EXPECT_EQ(shedder_.admitted_saves(), 0);
 }
 
 TEST_F(LoadShedderTest, NeitherSleepNorAStallIsLoad) {
@@ -96,7 +100,7 @@ TEST(LoadShedder, AThreadThatKeepsLosingItsCoreCutsItsLapShortInTime) {
   const Time start{1s};
   Time now = start;
   shedder.begin_visit(last_lap, 1, now);
-  while (shedder.admits_reads()) {
+  while (shedder.admit_reads(1)) {
     shedder.begin_frame(now += 3 * LoadShedder::kLongestFrame);
   }
   EXPECT_LT(now - start, 2 * LoadShedder::kLongestLap);
@@ -108,7 +112,7 @@ TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {
   shedder.begin_visit(last_lap, 1, Time{1s});
   shedder.begin_frame(Time{1s}, 64 * kKiB);
   shedder.begin_frame(Time{1s} + 2 * LoadShedder::kLongestLap);
-  EXPECT_FALSE(shedder.admits_reads());
+  EXPECT_FALSE(shedder.admit_reads(1));
 }
 
 TEST(LoadShedder, ALapIsCutShortInTheMidstOfAFrame) {
@@ -121,12 +125,29 @@ TEST(LoadShedder, ALapIsCutShortInTheMidstOfAFrame) {
     shedder.begin_visit(last_lap, 1, now);
     shedder.begin_frame(now, reads * 32);
     int served = 0;
-    for (; served < reads && shedder.admits_reads(); ++served) {
-      shedder.count_reads(1);
+    for (; served < reads && shedder.admit_reads(1); ++served) {
       now += kReadCost;
     }
     EXPECT_GE(served, 100);
     EXPECT_LE(now - began, LoadShedder::kLongestLap + kReadCost);
+  }
+}
+
+TEST(UsualCheckInReply, AnswersOnlyWhereNeitherSideHasNews) {
+  constexpr protocol::FleetId kFleet{7};
+  UsualCheckInReply usual;
+  usual.set({.fleet = kFleet, .version = LogIndex{5}});
+  const protocol::CheckIn plain{
+      .fleet = kFleet, .is_answered = true, .known_version = LogIndex{5}, .sent = Time{1s}};
+  EXPECT_EQ(usual.answer(plain).value().asked, plain.sent);
+
+  std::vector others(4, plain);
+  others[0].fleet = protocol::FleetId{8};
+  others[1].is_answered = false;
+  others[2].known_version = LogIndex{4};
+  others[3].observed_commits.emplace_back();
+  for (const protocol::CheckIn& check_in : others) {
+    EXPECT_FALSE(usual.answer(check_in));
   }
 }
 

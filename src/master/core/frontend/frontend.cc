@@ -88,30 +88,34 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
     }
   } else if (const auto* chain = std::get_if<protocol::ProbeChain>(&message)) {
     if (is_served) {
-      const bool is_admitted = shedder_.admits_reads();
-      shedder_.count_reads(is_admitted ? chain->keys.size() : 0);
-      reader_.probe(link.client, *chain, is_admitted, now);
+      reader_.probe(link.client, *chain, shedder_.admit_reads(chain->keys.size()), now);
     }
   } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
     if (is_served) {
-      const bool is_admitted = shedder_.admits_reads();
-      shedder_.count_reads(is_admitted ? 1 : 0);
-      reader_.ask_voter(link.client, *lookup, is_admitted, now);
+      reader_.ask_voter(link.client, *lookup, shedder_.admit_reads(count_keys(*lookup)), now);
     }
   } else {
-    if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
-      link.fleet = check_in->fleet;
-    }
-    shared_.inbox.add({id, std::move(message)});
+    const auto* check_in = std::get_if<protocol::CheckIn>(&message);
+    const bool is_answered = check_in != nullptr && take_check_in(link, *check_in);
+    shared_.inbox.add({id, std::move(message), is_answered});
   }
 }
 
+bool Frontend::take_check_in(Link& link, const protocol::CheckIn& check_in) {
+  const bool is_known = std::exchange(link.fleet, check_in.fleet) == check_in.fleet &&
+                        link.fleet != protocol::FleetId{};
+  const auto reply = is_known ? shared_.usual_check_in_reply.answer(check_in) : std::nullopt;
+  if (reply) {
+    link.client.queue.send(*reply);
+  }
+  return reply.has_value();
+}
+
 void Frontend::admit(Link& link, protocol::ShardRequest& request, Time now) {
-  if (is_read(request) && !shedder_.admits_reads()) {
+  if (is_read(request) && !shedder_.admit_reads(1)) {
     reader_.refuse(link.client, request);
     return;
   }
-  shedder_.count_reads(is_read(request) ? 1 : 0);
   admitted_.push_back(std::move(request));
   if (admitted_.size() == RecordTable::kPrefetchKeys) {
     serve_admitted(link, now);

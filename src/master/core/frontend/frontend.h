@@ -39,6 +39,7 @@ class Frontend {
   };
 
   void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
+  bool take_check_in(Link& link, const protocol::CheckIn& check_in);  // True if it has answered.
   void admit(Link& link, protocol::ShardRequest& request, Time now);
   void serve_admitted(Link& link, Time now);
   void end_visit(Time now);

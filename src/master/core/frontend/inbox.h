@@ -18,6 +18,7 @@ class Inbox {
   struct Item {
     LinkId link{};
     std::variant<LinkUp, protocol::ToMaster, LinkDown> body;
+    bool is_answered = false;  // By the link thread.
   };
 
   // A message is dropped if too many wait. Owners repeat theirs, and the tool gives up in time.

@@ -9,10 +9,9 @@
 namespace poolkv::master {
 namespace {
 
-// A longer lap finds more in each socket and answers it with one frame, so a thread gets more done
-// as it falls behind. Saves are shed only where that gain has run out, and then by degrees.
-constexpr Duration kAllSavesUpTo = 90ms;
-constexpr Duration kNoSavesFrom = 140ms;
+// A lap that overruns though its reads have been cut short is full of writes.
+constexpr Duration kAllSavesUpTo = 275ms;
+constexpr Duration kNoSavesFrom = 400ms;
 
 // Whoever comes first may use this much of a lap. The links have equal shares of the rest.
 constexpr Duration kAllReadsUpTo = 150ms;
@@ -26,7 +25,7 @@ constexpr int kReadsThatShowTheirCost = 16;
 
 constexpr int kStallsByChance = 2;  // In one lap.
 
-static_assert(kNoSavesFrom < kAllReadsUpTo && kAllReadsUpTo < LoadShedder::kLongestLap);
+static_assert(kAllReadsUpTo < LoadShedder::kLongestLap && LoadShedder::kLongestLap < kAllSavesUpTo);
 
 }  // namespace
 
@@ -59,17 +58,29 @@ void LoadShedder::end_round(Time now) {
   }
 }
 
-// The median lap counts, since one long lap is no overload. But no save is worth a refused read.
+// The clock is read only between frames, so within one the lap's length goes by what reads have
+// lately cost.
+bool LoadShedder::admit_reads(size_t count) {
+  const bool is_admitted = length_ + reads_in_frame_ * read_cost() <= reads_until_;
+  reads_in_frame_ += is_admitted ? static_cast<int>(count) : 0;
+  (is_admitted ? served_ : refused_) += count;
+  return is_admitted;
+}
+
+// Saves lose the share that reads have lost. Any less would let them crowd the reads out, and any
+// more would leave a lasting overload with nothing to find.
 void LoadShedder::end_lap() {
   overrun_ = std::clamp<Duration>(overrun_ + length_ - kLongestLap, 0s, kMostOverrun);
-  last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
-  visits_ = 0;
+  const Percent room = admitted_after(length_, kAllSavesUpTo, kNoSavesFrom);
+  admitted_saves_ = refused_ > 0 ? room * served_ / (served_ + refused_) : room;
+  ++lap_;
+  length_ = 0s;
+  visits_ = served_ = refused_ = 0;
   stalls_ = 0;
-  std::array lengths = last_lengths_;
-  std::ranges::sort(lengths);
-  const auto [shortest, median, longest] = lengths;
-  admitted_saves_ =
-      longest > kAllReadsUpTo ? Percent{0} : admitted_after(median, kAllSavesUpTo, kNoSavesFrom);
+}
+
+Percent LoadShedder::admitted_saves() const {
+  return std::min(admitted_saves_, admitted_after(length_, kAllSavesUpTo, kNoSavesFrom));
 }
 
 }  // namespace poolkv::master

@@ -11,8 +11,8 @@ namespace poolkv::master {
 
 // Decides what one link thread turns away. Its only queue is its sockets, where a request waits for
 // one *lap*: the time that the thread takes to come back to a link. Renewals wait there too, so
-// laps must stay short. Long ones shed saves, and very long ones are cut short by refusing reads.
-// Only the last few laps are remembered, so an overload ends within three short ones.
+// laps must stay short. Long ones are cut short by refusing reads, and shed as large a part of the
+// saves. Only the last lap is remembered, so an overload ends with one short one.
 class LoadShedder {
  public:
   // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.
@@ -27,12 +27,10 @@ class LoadShedder {
   // The thread may now sleep, which is no part of a lap.
   void end_round(Time now);
 
-  // The next ones of the current frame. The clock is read only between frames, so within one the
-  // lap's length goes by what reads have lately cost.
-  bool admits_reads() const { return length_ + reads_in_frame_ * read_cost() <= reads_until_; }
-  void count_reads(size_t served) { reads_in_frame_ += static_cast<int>(served); }
+  // Whether to serve the next so many of the current frame.
+  bool admit_reads(size_t count);
   // How many of their saves owners should still make.
-  Percent admitted_saves() const { return admitted_saves_; }
+  Percent admitted_saves() const;
 
  private:
   void end_lap();
@@ -41,6 +39,8 @@ class LoadShedder {
 
   uint64_t lap_ = 1;
   size_t visits_ = 0;  // In this lap.
+  size_t served_ = 0;  // Reads, in this lap.
+  size_t refused_ = 0;
   int stalls_ = 0;     // In this lap.
   Duration length_{};  // Of this lap, up to the current frame.
   std::optional<Time> frame_began_;
@@ -49,7 +49,6 @@ class LoadShedder {
   std::array<Duration, 3> last_read_costs_{};
   Duration reads_until_{};  // A length, for this visit.
   Duration overrun_{};
-  std::array<Duration, 3> last_lengths_{};
   Percent admitted_saves_ = kAll;
 };
 

@@ -29,6 +29,7 @@ struct Extended {
   Epoch epoch{};
   Time at;
   protocol::Fill fill;
+  bool keeps_earlier_lease = false;
 };
 
 // A worker has read the key. The holders come along, so that the writer need not look for them.

@@ -118,10 +118,10 @@ void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup,
   protocol::QuorumAnswer abstention{.id = lookup.id, .master = shared_.self};
   Lane* lane = visit(lookup.shard, now).lane;
   if (lane == nullptr) {
-    refused_reads_ += is_admitted ? 0 : 1;
+    refused_reads_ += is_admitted ? 0 : count_keys(lookup);
     client.queue.send(std::move(abstention));
   } else if (!is_admitted || is_full(*lane)) {
-    ++refused_reads_;
+    refused_reads_ += count_keys(lookup);
     abstention.term = lane->view.voter_view->applied_term;
     abstention.voters = lane->view.voter_view->voters;
     client.queue.send(std::move(abstention));
@@ -298,7 +298,7 @@ std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session&
   }
   session.expires = lane.latest + with_drift(protocol::kServingLease);
   lane.errands.in_order.emplace_back(
-      Extended{request.owner, request.epoch, lane.latest, renew.fill});
+      Extended{request.owner, request.epoch, lane.latest, renew.fill, *renew.keeps_earlier_lease});
   protocol::Renewed renewed = answer_to(renew, lane.view.renewal, admitted_saves);
   renewed.is_crowded = is_crowded_;
   return renewed;

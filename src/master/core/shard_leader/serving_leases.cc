@@ -10,6 +10,13 @@ namespace poolkv::master {
 using protocol::kServingLease;
 using protocol::ShardReply;
 
+namespace {
+
+// By then the link of an owner that is really gone has been closed for its silence.
+constexpr Duration kLongestPause = 4s;
+
+}  // namespace
+
 bool ServingLeases::open(Incarnation owner, Epoch epoch, const Route& route, Time now,
                          std::vector<Digest>& cleared) {
   Lease& lease = leases_[owner];
@@ -24,6 +31,7 @@ bool ServingLeases::open(Incarnation owner, Epoch epoch, const Route& route, Tim
 void ServingLeases::extend(Incarnation owner, Time now) {
   if (Lease* lease = find_open(owner)) {
     lease->expires = std::max(lease->expires, now + with_drift(kServingLease));
+    lease->is_paused = false;
   }
 }
 
@@ -70,7 +78,8 @@ void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
   for (const Incarnation owner : owners_in_order(leases_, is_due)) {
     Lease& lease = leases_.at(owner);
     clear(lease, std::ranges::count_if(lease.owed, is_in_force), cleared);
-    if (now >= lease.expires) {
+    lease.is_paused = now >= lease.expires;
+    if (now >= lease.expires + kLongestPause) {
       send(owner, protocol::Lapsed{});
       close(owner, cleared);
     }
@@ -78,11 +87,15 @@ void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
 }
 
 bool ServingLeases::is_open(Incarnation owner) const {
+  return has_epoch(owner) && !leases_.at(owner).is_paused;
+}
+
+bool ServingLeases::has_epoch(Incarnation owner) const {
   const auto found = leases_.find(owner);
   return found != leases_.end() && found->second.open;
 }
 
-bool ServingLeases::is_open(Incarnation owner, Epoch epoch) const {
+bool ServingLeases::has_epoch(Incarnation owner, Epoch epoch) const {
   const auto found = leases_.find(owner);
   return found != leases_.end() && found->second.open && found->second.epoch == epoch;
 }
@@ -116,8 +129,9 @@ bool ServingLeases::revoke(Incarnation owner, const Body& revocation,
     return false;
   }
   lease->route.send(ShardReply{shard_, lease->epoch, revocation}, urgency);
-  lease->owed.push_back({awaited_by, lease->expires, passes_ + 1});
-  return true;
+  lease->owed.push_back(
+      {lease->is_paused ? std::nullopt : awaited_by, lease->expires, passes_ + 1});
+  return !lease->is_paused;
 }
 
 void ServingLeases::confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared) {

@@ -10,6 +10,10 @@ namespace poolkv::master {
 
 // The owners' serving leases on one shard in one term, and the revocations that each still owes.
 // Calls that can clear a debt append its key to `cleared`.
+//
+// A lease that runs out only pauses at first. Its owner is still sent every revocation, but nobody
+// waits for it, since it serves again only by a renewal that comes behind them. So a late renewal
+// costs no grant, and sets off no audit that would make an overload worse.
 class ServingLeases {
  public:
   using Body = decltype(protocol::ShardReply::body);
@@ -31,13 +35,14 @@ class ServingLeases {
   void expire(Time now, std::vector<Digest>& cleared);
 
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
-  bool is_open(Incarnation owner) const;
-  bool is_open(Incarnation owner, Epoch epoch) const;
-  std::vector<Incarnation> owners() const;           // Of the open ones. Sorted.
+  bool is_open(Incarnation owner) const;    // And not paused.
+  bool has_epoch(Incarnation owner) const;  // Paused or not.
+  bool has_epoch(Incarnation owner, Epoch epoch) const;
+  std::vector<Incarnation> owners() const;           // Those with an epoch. Sorted.
   std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.
 
-  // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
+  // These do nothing unless the owner has an epoch. The owner audits its copies in the next.
   void send(Incarnation owner, const Body& body) { send(owner, body, Urgency::kNow); }
   void send_soon(Incarnation owner, const Body& body) { send(owner, body, Urgency::kSoon); }
   void send_lazily(Incarnation owner, const Body& body) { send(owner, body, Urgency::kLazy); }
@@ -60,6 +65,7 @@ class ServingLeases {
     Route route;
     Time expires;
     bool open = false;  // Once closed, an epoch stays closed: its revocations were skipped.
+    bool is_paused = false;
     protocol::Fill fill;
     uint64_t confirmed = 0;
     std::vector<Revocation> owed;

@@ -77,7 +77,7 @@ void ShardLeader::on_request(const Route& route, const ShardRequest& request,
                              Percent admitted_saves, Time now) {
   const Incarnation owner = request.owner;
   if (!std::holds_alternative<protocol::Renew>(request.body) &&
-      !leases_.is_open(owner, request.epoch)) {
+      !leases_.has_epoch(owner, request.epoch)) {
     return;  // The owner's next renewal will tell it so, and it will ask again.
   }
   const Overloaded handle{
@@ -118,9 +118,12 @@ void ShardLeader::on_done_in_lane(const Granted& granted) {
 }
 
 void ShardLeader::on_done_in_lane(const Extended& extended) {
-  if (leases_.is_open(extended.owner, extended.epoch)) {
+  if (leases_.has_epoch(extended.owner, extended.epoch)) {
     leases_.on_extended_in_lane(extended.owner, extended.at);
     leases_.note_fill(extended.owner, extended.fill);
+    if (revocations_.is_in_doubt() && !extended.keeps_earlier_lease) {
+      revocations_.on_renewed(extended.owner);
+    }
   }
   // Its link thread had not been shown the fence yet.
   if (state_.roster().is_fenced(extended.owner) && enforced(Safeguard::kTimePostedRevocations)) {
@@ -145,10 +148,12 @@ void ShardLeader::renew(const Route& route, const ShardRequest& request,
     }
   }
   leases_.note_fill(owner, renew.fill);
-  revocations_.on_renewed(owner);
+  if (!*renew.keeps_earlier_lease) {
+    revocations_.on_renewed(owner);
+  }
   clear_debts(now);
   const protocol::Renewed answer = answer_to(renew, renewal(), admitted_saves);
-  if (!leases_.is_open(owner, request.epoch)) {
+  if (!leases_.has_epoch(owner, request.epoch)) {
     route.send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
   } else if (!answer_renewal(owner, answer, now)) {
     postponed_[owner] = {request.epoch, answer};
@@ -170,7 +175,7 @@ bool ShardLeader::answer_renewal(Incarnation owner, const protocol::Renewed& ans
 void ShardLeader::answer_postponed_renewals(Time now) {
   for (const Incarnation owner : owners_in_order(postponed_, [](auto&&...) { return true; })) {
     const auto [epoch, answer] = postponed_.at(owner);
-    if (!leases_.is_open(owner, epoch) || answer_renewal(owner, answer, now)) {
+    if (!leases_.has_epoch(owner, epoch) || answer_renewal(owner, answer, now)) {
       postponed_.erase(owner);
     }
   }
@@ -249,7 +254,7 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.ended) {
     revoke_everywhere(*effect.ended, index, effect.evictor, now);
   }
-  if (leases_.is_open(effect.dismissed)) {
+  if (leases_.has_epoch(effect.dismissed)) {
     // It may still be serving the value, now as a cache.
     const Record& record = *state_.records().find(key);
     if (enforced(Safeguard::kKeepFormerHolders)) {
@@ -371,7 +376,7 @@ void ShardLeader::ask(const Question& question, Time now) {
       leases_.send(debtor, protocol::Hurry{});
     }
     if (std::holds_alternative<protocol::Lookup>(question.about) &&
-        leases_.is_open(question.asker, question.epoch)) {
+        leases_.has_epoch(question.asker, question.epoch)) {
       const bool has_value = state_.records().find(question.key) != nullptr;
       leases_.send(question.asker, protocol::Unsettled{question.key, has_value});
     }
@@ -393,7 +398,7 @@ void ShardLeader::ask_all(std::vector<Question> questions, Time now) {
 
 void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup& lookup,
                                 Time now) {
-  if (!leases_.is_open(question.asker, question.epoch)) {
+  if (!leases_.has_epoch(question.asker, question.epoch)) {
     return;
   }
   const Record* record = state_.records().find(question.key);

@@ -44,22 +44,41 @@ protocol::QuorumAnswer Voter::answer(const protocol::QuorumLookup& lookup) {
           .term = voter_view_->applied_term,
           .voters = voter_view_->voters,
           .runs = voter_view_->runs,
-          .vote = vote(lookup)};
+          .vote = vote(lookup.owner, lookup.key),
+          .more_votes = votes(lookup.owner, *lookup.more_keys)};
 }
 
-protocol::Vote Voter::vote(const protocol::QuorumLookup& lookup) const {
+std::vector<protocol::Vote> Voter::votes(Incarnation asker, std::span<const Digest> keys) const {
+  keys = keys.first(std::min(keys.size(), protocol::kMaxQuorumKeys - 1));
+  std::vector<protocol::Vote> votes;
+  votes.reserve(keys.size());
+  while (!keys.empty()) {
+    const std::span few = keys.first(std::min(keys.size(), RecordTable::kPrefetchKeys));
+    for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+      for (const Digest& key : few) {
+        state_.prefetch_for_reading(key, step);
+      }
+    }
+    for (const Digest& key : few) {
+      votes.push_back(vote(asker, key));
+    }
+    keys = keys.subspan(few.size());
+  }
+  return votes;
+}
+
+protocol::Vote Voter::vote(Incarnation asker, const Digest& key) const {
   const Roster& roster = unapplied_.newest_roster(state_.roster());
   // As with a lease, only for an owner in the roster.
-  if (voter_view_->voters.empty() || roster.find(lookup.owner) == nullptr ||
-      (unapplied_.names(lookup.key) && enforced(Safeguard::kAbstainUnapplied))) {
+  if (voter_view_->voters.empty() || roster.find(asker) == nullptr ||
+      (unapplied_.names(key) && enforced(Safeguard::kAbstainUnapplied))) {
     return protocol::Abstains{};
   }
-  const bool is_settled =
-      !state_.has_tombstone(lookup.key) || !enforced(Safeguard::kAbstainUnsettled);
-  const protocol::Record* record = state_.records().find(lookup.key);
+  const bool is_settled = !state_.has_tombstone(key) || !enforced(Safeguard::kAbstainUnsettled);
+  const protocol::Record* record = state_.records().find(key);
   if (record == nullptr) {
     const bool is_being_cleared =
-        state_.unsettled_clear(lookup.key) != nullptr && enforced(Safeguard::kAbstainInClears);
+        state_.unsettled_clear(key) != nullptr && enforced(Safeguard::kAbstainInClears);
     return is_settled && !is_being_cleared ? protocol::Vote(protocol::Absent{})
                                            : protocol::Ending{};
   }

@@ -22,7 +22,8 @@ class Voter {
   protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup);
 
  private:
-  protocol::Vote vote(const protocol::QuorumLookup& lookup) const;
+  std::vector<protocol::Vote> votes(Incarnation asker, std::span<const Digest> keys) const;
+  protocol::Vote vote(Incarnation asker, const Digest& key) const;
 
   const ShardState& state_;
   std::shared_ptr<const consensus::VoterView> voter_view_ =

@@ -97,7 +97,6 @@ void AuditPlan::step(size_t copies_held, size_t fleet_size) {
                  .grants = kGrantsPerStep,
                  .lookups = lookups,
                  .cache_lookups = (lookups * kOwnersAtFullPace + sharers - 1) / sharers};
-  std::erase_if(audits_, [](const auto& entry) { return entry.second.is_over(); });
   // Each is the first in turn, or a shard that keeps failing would starve the others.
   auto next = std::next(audits_.begin(), audits_.empty() ? 0 : ++steps_ % audits_.size());
   for (size_t count = audits_.size(); count > 0; --count) {
@@ -106,6 +105,7 @@ void AuditPlan::step(size_t copies_held, size_t fleet_size) {
     }
     next = std::next(next) != audits_.end() ? std::next(next) : audits_.begin();
   }
+  std::erase_if(audits_, [](const auto& entry) { return entry.second.is_over(); });
 }
 
 void AuditPlan::advance(GroupId shard, Audit& audit, Allowance& left) {
@@ -113,6 +113,9 @@ void AuditPlan::advance(GroupId shard, Audit& audit, Allowance& left) {
     hooks_.grant_again(shard, value);
     return true;
   });
+  if (audit.questions_left == 0 && audit.confirmed.empty()) {
+    links_.leave_earlier_lease(shard);
+  }
   const auto look_up = std::bind_front(std::cref(hooks_.look_up), shard);
   take_some(audit.doubtful, left.lookups, look_up);
   take_some(audit.caches, left.cache_lookups, look_up);

@@ -14,6 +14,11 @@ constexpr Duration kShortestGap = 2ms;
 constexpr Duration kLongestGap = 50ms;
 // A host at the full rate asks each of five masters something about this often.
 constexpr Duration kLongestWaitForRide = 20ms;
+// A handover leaves more than this of a lease. An election leaves less, and has kept overwrites
+// waiting long enough.
+constexpr Duration kLeaseWorthKeeping = 600ms;
+// Workers are shown the new lease before the earlier one runs out, with whatever grants it has.
+constexpr Duration kLastOfEarlierLease = 100ms;
 
 }  // namespace
 
@@ -117,12 +122,15 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
       (leading.term == group.term && link == group.link)) {
     return;
   }
+  const bool keeps_lease = leading.term > group.term && !has_news && state_.format >= Format::k11 &&
+                           group.deadline > state_.now + kLeaseWorthKeeping &&
+                           !group.earlier_deadline;
   group.term = leading.term;
   witness(leading.group, leading.term);
   group.link = link;
   note_leaders();
   if (leading.group != kRootGroup) {
-    start_epoch(leading.group);
+    start_epoch(leading.group, keeps_lease);
     renew_lease(leading.group);
   }
 }
@@ -149,7 +157,9 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   group.is_crowded = *renewed.is_crowded;
   group.has_been_whole |= renewed.is_whole;
   witness(shard, renewed.term_span);
-  hooks_.show_lease(shard, group.epoch, group.deadline);
+  if (!group.earlier_deadline) {
+    hooks_.show_lease(shard, group.epoch, group.deadline);
+  }
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);
   }
@@ -191,6 +201,13 @@ void MasterLinks::on_lapsed(GroupId shard) {
   }
 }
 
+void MasterLinks::leave_earlier_lease(GroupId shard) {
+  if (Group& group = groups_[raw(shard)]; std::exchange(group.earlier_deadline, std::nullopt)) {
+    hooks_.show_lease(shard, group.epoch, group.deadline);
+    renew_lease(shard);
+  }
+}
+
 void MasterLinks::confirm_revocation(GroupId shard) {
   Group& group = groups_[raw(shard)];
   ++group.revocations;
@@ -206,7 +223,8 @@ void MasterLinks::confirm_now(GroupId shard) {
 std::vector<GroupId> MasterLinks::unleased_shards(Time now) const {
   std::vector<GroupId> shards;
   for (size_t id = 1; id <= state_.settings.shards; ++id) {
-    if (const auto shard = static_cast<GroupId>(id); !has_lease(shard, now)) {
+    if (const auto shard = static_cast<GroupId>(id);
+        now >= group(shard).earlier_deadline.value_or(group(shard).deadline)) {
       shards.push_back(shard);
     }
   }
@@ -218,7 +236,7 @@ size_t MasterLinks::shards_never_whole() const {
 }
 
 bool MasterLinks::can_ask(GroupId shard) const {
-  return group(shard).link != LinkId{} && has_lease(shard, state_.now);
+  return group(shard).link != LinkId{} && state_.now < group(shard).deadline;
 }
 
 bool MasterLinks::is_prompt(GroupId shard) const {
@@ -323,7 +341,9 @@ void MasterLinks::renew(bool all) {
     ask_who_leads();
   }
   for (size_t id = 1; id < groups_.size(); ++id) {
-    if (all || state_.now >= groups_[id].deadline) {
+    if (state_.now + kLastOfEarlierLease >= groups_[id].earlier_deadline.value_or(Time::max())) {
+      leave_earlier_lease(static_cast<GroupId>(id));
+    } else if (all || groups_[id].deadline == Time{}) {
       renew_lease(static_cast<GroupId>(id));
     }
   }
@@ -349,12 +369,12 @@ Time MasterLinks::flush() {
 }
 
 // Where requests queue at the masters anyway, they may as well wait here for half a round trip, and
-// go as one frame. This is Nagle's algorithm, for all links at once.
+// go as one frame. This is Nagle's algorithm, for all links at once. The longer the queue, the
+// more it takes to fill a frame, so an overload makes fewer packets and not more.
 Time MasterLinks::next_frames() {
   const Duration gap = std::min(hedge_policy_.usual_round_trip() / 2, kLongestGap);
-  const bool is_worth_waiting =
-      gap >= kShortestGap && outbox_.most_waiting() < decltype(outbox_)::kMessagesInFullFrame;
-  return is_worth_waiting ? last_frames_ + gap : Time{};
+  const size_t full_frame = decltype(outbox_)::kMessagesInFullFrame * (gap / kShortestGap);
+  return outbox_.most_waiting() < full_frame ? last_frames_ + gap : Time{};
 }
 
 const MasterLinks::Group& MasterLinks::group(GroupId id) const {
@@ -362,14 +382,17 @@ const MasterLinks::Group& MasterLinks::group(GroupId id) const {
   return raw(id) < groups_.size() ? groups_[raw(id)] : kUnheardOf;
 }
 
-void MasterLinks::start_epoch(GroupId shard) {
+void MasterLinks::start_epoch(GroupId shard, bool keeps_lease) {
   Group& group = groups_[raw(shard)];
   group.epoch = successor(group.epoch);
   group.revocations = 0;
   group.admitted_saves = kAll;
   group.cut_off_at = state_.now;
+  const Time shown = group.earlier_deadline.value_or(group.deadline);
+  group.deadline = {};
+  group.earlier_deadline = keeps_lease ? std::optional(shown) : std::nullopt;
   // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
-  if (std::exchange(group.deadline, Time{}) != Time{}) {
+  if (shown != Time{} && !keeps_lease) {
     hooks_.show_lease(shard, group.epoch, group.deadline);
   }
   hooks_.cut_off(shard);
@@ -377,7 +400,9 @@ void MasterLinks::start_epoch(GroupId shard) {
 
 void MasterLinks::renew_lease(GroupId shard) {
   if (state_.self != Incarnation{}) {
-    send(shard, protocol::Renew{group(shard).term, state_.now, state_.fill});
+    const Group& group = groups_[raw(shard)];
+    send(shard,
+         protocol::Renew{group.term, state_.now, state_.fill, group.earlier_deadline.has_value()});
   }
 }
 

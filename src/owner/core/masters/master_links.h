@@ -54,6 +54,9 @@ class MasterLinks {
   // The group has had a leader in that term, so this owner will heed none in a lower one.
   void witness(GroupId id, Term term);
   void on_lapsed(GroupId shard);
+  // After a handover, workers go on under the last leader's lease while the saved copies get grants
+  // from the new one, which settles nothing meanwhile. Call this once they have them.
+  void leave_earlier_lease(GroupId shard);
   // Call it once the value is unpublished.
   void confirm_revocation(GroupId shard);
   void confirm_now(GroupId shard);
@@ -64,7 +67,10 @@ class MasterLinks {
   LogIndex roster(GroupId shard) const { return group(shard).roster; }  // As of its lease.
   LogIndex clears_hold_through(GroupId shard) const { return group(shard).clears_hold_through; }
   Percent admitted_saves(GroupId shard) const { return group(shard).admitted_saves; }
-  bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
+  // In this epoch, and as workers see it.
+  bool has_lease(GroupId shard, Time now) const {
+    return now < group(shard).deadline && !group(shard).earlier_deadline;
+  }
   // When its lease or its epoch last ended, or else when the lease will.
   Time served_until(GroupId shard) const {
     return std::max(group(shard).deadline, group(shard).cut_off_at);
@@ -102,7 +108,8 @@ class MasterLinks {
   void give_up_leases();
   // The same for good, and so that the leaders need not wait for those leases to run out.
   void resign();
-  // Renews every lease if `all`, and otherwise those that have lapsed.
+  // Renews every lease if `all`, and otherwise those that their epochs have yet to get. A leader
+  // may drop those renewals. Any other is only late, and to repeat it would make it later.
   void renew(bool all);
   // Returns when to call it again, if it has held something back.
   Time flush();
@@ -114,6 +121,7 @@ class MasterLinks {
     LinkId link{};
     Epoch epoch{};
     Time deadline;
+    std::optional<Time> earlier_deadline;  // While workers are still shown the last epoch's lease.
     LogIndex roster{};
     LogIndex clears_hold_through{};
     Time cut_off_at;
@@ -131,7 +139,7 @@ class MasterLinks {
   void check_in(LinkId link);
   void note_leaders();
   Time next_frames();
-  void start_epoch(GroupId shard);
+  void start_epoch(GroupId shard, bool keeps_lease = false);
   void renew_lease(GroupId shard);
 
   const LocalState& state_;

@@ -48,7 +48,8 @@ void QuorumReads::schedule(const Digest& key, Time due) {
 }
 
 void QuorumReads::unwatch(const Digest& key) {
-  if (const auto watch = watches_.extract(key); watch && watch.mapped().round) {
+  if (const auto watch = watches_.extract(key);
+      watch && watch.mapped().round && --rounds_.at(*watch.mapped().round).watched == 0) {
     rounds_.erase(*watch.mapped().round);
   }
 }
@@ -74,15 +75,30 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   round.awaited.erase(asked);
   round.tally.add(answer);
 
-  const GroupId shard = state_.shard_of(round.key);
+  const GroupId shard = round.shard;
   links_.witness(shard, answer.term);
   ShardView& view = shards_[shard];
   view.term = std::max({view.term, answer.term, links_.term(shard)});
   if (!answer.voters.empty() && answer.term == view.term) {
     view.voters = answer.voters;
   }
-  if (const std::optional<protocol::Vote> verdict = round.tally.verdict(view.term)) {
-    decide(round.key, answer.id, *verdict);
+  if (round.tally.has_heard_majority()) {
+    take_verdicts(answer.id, view.term);
+  }
+}
+
+// Whoever hears of one may end or renew the watch on any other key, and so end the round.
+void QuorumReads::take_verdicts(QuorumReadId id, Term least_term) {
+  const size_t count = rounds_.at(id).keys.size();
+  for (size_t position = 0; position < count && rounds_.contains(id); ++position) {
+    const Round& round = rounds_.at(id);
+    const auto watch = watches_.find(round.keys[position]);
+    if (watch == watches_.end() || watch->second.round != id) {
+      continue;
+    }
+    if (const std::optional<protocol::Vote> verdict = round.tally.verdict(position, least_term)) {
+      decide(watch->first, id, *verdict);
+    }
   }
 }
 
@@ -94,7 +110,7 @@ Time QuorumReads::poll() {
     const auto found = watches_.find(key);
     const bool is_current = found != watches_.end() && found->second.due == due;
     if (is_current && due > state_.now) {
-      return due;
+      break;
     }
     agenda_.pop();
     if (is_current) {
@@ -102,7 +118,8 @@ Time QuorumReads::poll() {
       watch.round ? continue_round(key, watch) : begin_round(key, watch);
     }
   }
-  return Time::max();
+  send_new_rounds();
+  return agenda_.empty() ? Time::max() : agenda_.top().first;
 }
 
 void QuorumReads::begin_round(const Digest& key, Watch& watch) {
@@ -122,10 +139,24 @@ void QuorumReads::begin_round(const Digest& key, Watch& watch) {
     }
     pay_for(key);
   }
-  watch.round = std::exchange(next_id_, successor(next_id_));
-  Round& round = rounds_[*watch.round] = {.key = key};
-  ask_voters(*watch.round, round, /*except=*/leader);
+  const auto [begun, is_new] = new_rounds_.try_emplace(shard, next_id_);
+  next_id_ = is_new ? successor(next_id_) : next_id_;
+  watch.round = begun->second;
+  Round& round = rounds_.try_emplace(*watch.round, Round{shard}).first->second;
+  round.keys.push_back(key);
+  ++round.watched;
+  if (round.keys.size() == protocol::kMaxQuorumKeys || state_.format < Format::k11) {
+    send_new_rounds();
+  }
   back_off(key, watch);
+}
+
+void QuorumReads::send_new_rounds() {
+  for (const auto& [shard, id] : std::exchange(new_rounds_, {})) {
+    if (const auto round = rounds_.find(id); round != rounds_.end()) {
+      ask_voters(id, round->second, /*except=*/links_.leader(shard));
+    }
+  }
 }
 
 void QuorumReads::continue_round(const Digest& key, Watch& watch) {
@@ -134,16 +165,17 @@ void QuorumReads::continue_round(const Digest& key, Watch& watch) {
     decide(key, *watch.round, protocol::Ending{});
     return;
   }
-  if (can_afford(key) && ask_voters(*watch.round, round, /*except=*/LinkId{})) {
+  round.is_overdue = watch.pause > kFirstPause;
+  if (std::exchange(round.continued, state_.now) != state_.now && can_afford(key) &&
+      ask_voters(*watch.round, round, /*except=*/LinkId{})) {
     pay_for(key);
   }
   back_off(key, watch);
 }
 
 void QuorumReads::back_off(const Digest& key, Watch& watch) {
-  Duration& pause = rounds_.at(*watch.round).pause;
-  pause = std::clamp(2 * pause, kFirstPause, kLongestPause);
-  watch.due = state_.now + pause + hedge_policy_.usual_round_trip();
+  watch.pause = std::clamp(2 * watch.pause, kFirstPause, kLongestPause);
+  watch.due = state_.now + watch.pause + hedge_policy_.usual_round_trip();
   if (const Time failed = failure_time(key); failed > state_.now) {
     watch.due = std::min(watch.due, failed);
   }
@@ -184,15 +216,16 @@ void QuorumReads::decide(Digest key, QuorumReadId id, const protocol::Vote& verd
 // A master is asked again only once it has answered, so nothing piles up at one that has stopped.
 bool QuorumReads::ask_voters(QuorumReadId id, Round& round, LinkId except) {
   const size_t awaited_before = round.awaited.size();
-  const GroupId shard = state_.shard_of(round.key);
+  const GroupId shard = round.shard;
   // The shard may have moved to other masters.
-  const bool asks_all = round.pause > kFirstPause && !round.tally.has_heard_majority();
+  const bool asks_all = round.is_overdue && !round.tally.has_heard_majority();
   for (const LinkId link : links_.all()) {
     if (link != except && (asks_all || may_be_voter(link, shard)) &&
         std::ranges::count(round.awaited, link, &std::pair<LinkId, Time>::first) == 0) {
       round.awaited.emplace_back(link, state_.now);
-      links_.send_to(
-          link, protocol::QuorumLookup{id, state_.self, shard, round.key, links_.change_id(shard)});
+      links_.send_to(link, protocol::QuorumLookup{
+                               id, state_.self, shard, round.keys.front(), links_.change_id(shard),
+                               std::vector(round.keys.begin() + 1, round.keys.end())});
     }
   }
   return round.awaited.size() > awaited_before;

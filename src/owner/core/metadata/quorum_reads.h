@@ -54,11 +54,16 @@ class QuorumReads {
   struct Watch {
     Time due;                                     // Never, if the budget has refused its round.
     std::optional<protocol::QuorumReadId> round;  // Once the voters have been asked.
+    Duration pause{};  // Before those that have answered are asked again.
   };
 
+  // The keys of one shard that fall due together, as a chain's do, share their messages.
   struct Round {
-    Digest key;
-    Duration pause{};  // Before those that have answered are asked again.
+    GroupId shard{};
+    std::vector<Digest> keys;
+    size_t watched = 0;  // So many of them are still in this round.
+    Time continued;
+    bool is_overdue = false;
     std::vector<std::pair<LinkId, Time>> awaited;
     QuorumTally tally;
   };
@@ -73,6 +78,8 @@ class QuorumReads {
 
   void schedule(const Digest& key, Time due);
   void begin_round(const Digest& key, Watch& watch);
+  void send_new_rounds();
+  void take_verdicts(protocol::QuorumReadId id, Term least_term);
   void continue_round(const Digest& key, Watch& watch);
   void back_off(const Digest& key, Watch& watch);
   bool can_afford(const Digest& key) const;
@@ -93,6 +100,7 @@ class QuorumReads {
   absl::flat_hash_map<Digest, Watch> watches_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> agenda_;  // With outdated entries.
   absl::flat_hash_map<protocol::QuorumReadId, Round> rounds_;
+  std::map<GroupId, protocol::QuorumReadId> new_rounds_;  // Of this poll, and not yet sent.
   protocol::QuorumReadId next_id_{};
 
   absl::flat_hash_map<GroupId, ShardView> shards_;

@@ -12,6 +12,12 @@ using protocol::Vote;
 
 namespace {
 
+const Vote& vote_at(const QuorumAnswer& answer, size_t position) {
+  static constexpr Vote kNone = protocol::Abstains{};
+  const std::vector<Vote>& more = *answer.more_votes;
+  return position == 0 ? answer.vote : position <= more.size() ? more[position - 1] : kNone;
+}
+
 bool is_majority(size_t count, const QuorumAnswer& of) {
   return 2 * count > of.voters.size() || !enforced(Safeguard::kQuorumMajority);
 }
@@ -45,22 +51,23 @@ void QuorumTally::add(const QuorumAnswer& answer) {
   }
 }
 
-std::optional<Vote> QuorumTally::verdict(Term least_term) const {
+std::optional<Vote> QuorumTally::verdict(size_t position, Term least_term) const {
   const auto counts = [&](const QuorumAnswer& answer) {
-    return !std::holds_alternative<protocol::Abstains>(answer.vote) &&
+    return !std::holds_alternative<protocol::Abstains>(vote_at(answer, position)) &&
            (answer.term >= least_term || !enforced(Safeguard::kQuorumTerm));
   };
   std::optional<Vote> verdict;
   for (const QuorumAnswer& claim : answers_) {
+    const Vote& claimed = vote_at(claim, position);
     const auto agrees = [&](const QuorumAnswer& other) {
-      return counts(other) && supports(other.vote, claim.vote) &&
+      return counts(other) && supports(vote_at(other, position), claimed) &&
              (other.voters == claim.voters || !enforced(Safeguard::kQuorumMembers)) &&
              (other.runs == claim.runs || other.voters != claim.voters ||
               !enforced(Safeguard::kQuorumRuns));
     };
-    if (counts(claim) && is_majority(std::ranges::count_if(answers_, agrees), claim) &&
-        (!verdict || rank(claim.vote) > rank(*verdict))) {
-      verdict = claim.vote;
+    if (counts(claim) && (!verdict || rank(claimed) > rank(*verdict)) &&
+        is_majority(std::ranges::count_if(answers_, agrees), claim)) {
+      verdict = claimed;
     }
   }
   return verdict;

@@ -11,9 +11,9 @@ class QuorumTally {
  public:
   void add(const protocol::QuorumAnswer& answer);
 
-  // What a majority of one set of voters agrees on, leaving out those that have applied nothing of
-  // `least_term` or later. Never Abstains.
-  std::optional<protocol::Vote> verdict(Term least_term) const;
+  // What a majority of one set of voters agrees on for that key, leaving out those that have
+  // applied nothing of `least_term` or later. Never Abstains.
+  std::optional<protocol::Vote> verdict(size_t position, Term least_term) const;
   // Whether a majority of some set of voters has answered at all.
   bool has_heard_majority() const;
 
