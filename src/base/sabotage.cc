@@ -112,6 +112,7 @@ Safeguard named(std::string_view name) {
       {"await-fence", Safeguard::kAwaitFence},
       {"check-loads", Safeguard::kCheckLoads},
       {"revoke-on-disk", Safeguard::kRevokeOnDisk},
+      {"clear-on-disk", Safeguard::kClearOnDisk},
       {"clear-disk-rows", Safeguard::kClearDiskRows},
       {"void-disk-grants", Safeguard::kVoidDiskGrants},
       {"abandon-overdue", Safeguard::kAbandonOverdue},

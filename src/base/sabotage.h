@@ -106,6 +106,7 @@ enum class Safeguard {
   // An owner's disk.
   kCheckLoads,         // Bytes from it count only if they match their row's hash.
   kRevokeOnDisk,       // A revocation ends the copy there too,
+  kClearOnDisk,        // as does a clear,
   kClearDiskRows,      // and the row of a copy that has ended is cleared.
   kVoidDiskGrants,     // A loaded copy has a grant only if the disk's has one in this epoch.
   kAbandonOverdue,     // A load that is given up no longer writes to the pool.

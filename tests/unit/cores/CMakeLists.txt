@@ -56,10 +56,11 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards void-cleared-grants suspend-hits)
   list(APPEND tests ClearsTest.NothingIsServed* ClearsTest.NothingIsServed*)
   list(APPEND safeguards check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
-                         hold-busy-pages evict-disk-by-commit scrub-disk drop-only-written)
+                         hold-busy-pages evict-disk-by-commit scrub-disk drop-only-written clear-on-disk)
   list(APPEND tests DiskTier.WrongBytes* DiskTier.AHintOfAnOverwritten* DiskTier.TheRows*
                     DiskTier.AHintOfAValueWhoseEnd* DiskTier.AnOverdueLoad* DiskTier.ThePagesOf*
-                    DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*)
+                    DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*
+                    DiskTier.TheRows*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

@@ -58,7 +58,7 @@ bool Copies::is_cleared(const Copy& copy) const {
 }
 
 bool Copies::is_cleared(const DiskCopy& copy) const {
-  return !generations_.empty() &&
+  return !generations_.empty() && enforced(Safeguard::kClearOnDisk) &&
          generations_[raw(context_.shard_of(copy.row.value.key))].is_over(copy.row.generation);
 }
 

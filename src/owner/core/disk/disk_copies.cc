@@ -195,6 +195,11 @@ void DiskCopies::add_to_total(const DiskCopy& copy, int64_t sign) {
   total.count += sign;
   total.pages += sign * copy.pages();
   total.bytes += sign * copy.row.value.size;
+  if (const protocol::Value& value = copy.row.value; copy.stage == DiskStage::kSaved) {
+    order_.quotas().count(namespace_of(copy.row.generation),
+                          sign * static_cast<int64_t>(protocol::quota_charge(value.size)),
+                          /*is_own=*/value.id.writer == context_.self);
+  }
 }
 
 // A write that was given up may yet land, on whatever has those pages by then.
