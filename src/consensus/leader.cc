@@ -18,6 +18,8 @@ constexpr Duration kLogKeptFor = 10s;
 constexpr Duration kSoundFor = 1s;
 // A lease that rested on promises as late as this would end before the next one came.
 constexpr Duration kLatePromise = kLeaderLease - 2 * kTick;
+// A follower whose promises are this far behind the others' has a slower machine or link.
+constexpr Duration kTrailing = 125ms;
 // By then a follower has forgotten the reachable voters that were lost along with this leader's.
 constexpr Duration kLongestBlockage = 2s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
@@ -84,6 +86,9 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   }
   if (!follower.has_promised_until(promise.sent)) {
     follower.candidacy.on_gap();
+  }
+  if (promise.sent + kTrailing < quorum_time(&Follower::promised, now)) {
+    follower.candidacy.trailed_at = now;
   }
   follower.candidacy.on_promise(promise, misses_any(situation(now), promise.lagging_replicas), now);
   if (promise.keeps_up && promise.would_lead && now < promise.sent + kLatePromise) {

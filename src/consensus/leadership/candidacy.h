@@ -42,6 +42,7 @@ struct Candidacy {
   std::optional<Time> would_lead_since;
   uint32_t reach = 0;
   std::optional<Time> lacked_reach_at;  // Last.
+  std::optional<Time> trailed_at;       // When a promise of it last came long after the quorum's.
   std::vector<MasterId> lagging_replicas;
   // It is in touch with a lagging replica, and the leader is not.
   std::optional<Time> reaches_missed_replica_since;

@@ -47,6 +47,12 @@ bool could_lead(const Situation& at, MasterId master, Duration proven_for = {}) 
   return !lacked_reach_at || at.now > *lacked_reach_at + proven_for;
 }
 
+// A master that is late while it only follows would be far later with the owners' load.
+bool has_trailed_lately(const Situation& at, MasterId master) {
+  const std::optional<Time>& trailed_at = candidacy_of(at, master).trailed_at;
+  return trailed_at && at.now < *trailed_at + kStandInsProbation;
+}
+
 bool is_unreached(const Situation& at) {
   return at.poor_reach_since && at.now >= *at.poor_reach_since + kPoorReachFor;
 }
@@ -153,7 +159,8 @@ std::optional<MasterId> better_leader(const Situation& at, Random& random) {
         (!must_go(at) && !is_outgoing && would_abandon_lagging_replica(at, candidate))) {
       continue;
     }
-    if (candidacy_of(at, candidate).is_steady) {
+    if (candidacy_of(at, candidate).is_steady &&
+        (wants_to_go || !has_trailed_lately(at, candidate))) {
       return candidate;
     }
     unsteady.push_back(candidate);

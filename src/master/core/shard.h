@@ -25,7 +25,7 @@ class Shard : public consensus::StateMachine {
   Lane& lane(size_t link_thread) { return lanes_.of(link_thread); }
   // Under a lane's lock, and outside the stripes that are named there.
   const ShardState& shared_state() const { return writer_.state(); }
-  bool is_sure(Time now) const { return now < sure_until_.load(); }
+  Time sure_until() const { return sure_until_; }
   RecentReaders& recent_readers() { return recent_readers_; }
   void call_writer();
   // Takes a turn in the writer's place if it has next to nothing else to do, or else calls it.

@@ -251,6 +251,23 @@ TEST_F(NodeTest, ALeaderThatHearsEverythingLateStepsDown) {
   EXPECT_LT(time_to_new_leader(), 2500ms);
 }
 
+// It keeps up, and its own ticks are on time, as on a machine whose network lacks a core.
+TEST_F(NodeTest, NoGroupGoesBackToAMasterThatStillHearsLaterThanTheOthers) {
+  fleet_->set_writing(false);
+  machine(1).is_paused = true;
+  time_to_new_leader();
+  fleet_->heal();
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int period = 0; period < 20; ++period) {
+    machine(1).lag = 200ms;
+    fleet_->run(500ms);
+    machine(1).lag = 0ms;
+    fleet_->run(2s);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, ALeaderThatWasDeposedIsHeldDownToo) {
   machine(1).is_paused = true;
   time_to_new_leader();

@@ -192,6 +192,19 @@ TEST_F(LanesTest, ANewLeaderSettlesNothingWhileAnOwnerKeepsItsEarlierLease) {
   }
 }
 
+TEST_F(LanesTest, ALeaderThatIsUnsureRenewsOnlyAsFarAsItsLastSureMomentAllowed) {
+  const Time last_sure = now_ + 100ms;
+  rig_.set_sure_until(last_sure);
+  Round round;
+  shard_.poll(round, now_);
+  now_ += 400ms;
+  renew();
+  send(protocol::Lookup{kKey});
+  const std::vector<LaneReader::Answer> answers = heard();
+  ASSERT_THAT(answers, ElementsAre(is<protocol::Renewed>()));
+  EXPECT_EQ(std::get<protocol::Renewed>(answers[0]).sent, now_ - with_drift(now_ - last_sure));
+}
+
 TEST_F(LanesTest, NothingIsAnsweredOnceTheLeaderHasBeenToldToFollow) {
   shard_.follow();
   renew();

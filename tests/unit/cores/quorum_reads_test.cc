@@ -328,6 +328,17 @@ TEST_F(QuorumReadsTest, AQuietOwnerGetsItsBudgetBackWithTimeButNoMore) {
   EXPECT_EQ(rounds_for(5000, 1h), kBurst);
 }
 
+TEST_F(QuorumReadsTest, AMasterThatIsFarBehindTheOthersGetsFewerFrames) {
+  links_.hedge_policy().on_answer(LinkId{2}, state_.now - 300ms, state_.now);
+  links_.hedge_policy().on_answer(LinkId{3}, state_.now - 1ms, state_.now);
+  for (const char* asked : {"23", "3", "3"}) {
+    links_.send_to(LinkId{2}, protocol::QuorumLookup{});
+    links_.send_to(LinkId{3}, protocol::QuorumLookup{});
+    EXPECT_EQ(pass(10ms), asked);
+  }
+  EXPECT_EQ(pass(links_.flush() - state_.now), "22");
+}
+
 TEST_F(QuorumReadsTest, FramesAreGatheredOnlyWhileTheMastersAreSlow) {
   const auto send = [&] {
     links_.send_to(LinkId{2}, protocol::QuorumLookup{});

@@ -49,8 +49,9 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::set<SlotId>& leases(size_t host);   // What they say that the workers hold.
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
-  void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
-  void set_full(bool is_full) { is_full_ = is_full; }  // Whether consensus takes no proposals.
+  void set_sure(bool is_sure) { set_sure_until(is_sure ? Time::max() : Time{}); }
+  void set_sure_until(Time end) { sure_until_ = end; }  // Of the leaders' leases.
+  void set_full(bool is_full) { is_full_ = is_full; }   // Whether consensus takes no proposals.
   void set_in_doubt(bool is_in_doubt) { is_in_doubt_ = is_in_doubt; }      // The root's log.
   void set_believing(bool is_believing) { is_believing_ = is_believing; }  // Any relayed roster.
   void set_clock_lag(Duration lag) {
@@ -110,7 +111,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void wake_link_thread(size_t /*link_thread*/) override {}
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   bool propose(GroupId group, ByteSpan entry) override;
-  Time sure_until(GroupId /*group*/) const override { return is_sure_ ? Time::max() : Time{}; }
+  Time sure_until(GroupId /*group*/) const override { return sure_until_; }
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
   Format format() const override { return kNewestFormat; }
@@ -144,7 +145,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   consensus::Recovery& recovery() override { return *this; }
 
   Time now_ = kStart;
-  bool is_sure_ = true;
+  Time sure_until_ = Time::max();
   bool is_full_ = false;
   bool is_in_doubt_ = false;
   bool is_believing_ = true;

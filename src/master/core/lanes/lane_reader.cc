@@ -221,12 +221,14 @@ void LaneReader::serve_one(const Visit& visit, Client& client, const ShardReques
   if (is_renewal && lane.errands.size() >= kErrandsOfABacklog) {
     admitted_saves = std::min(admitted_saves, admitted_behind(lane.latest - lane.passed));
   }
-  Session* session = lookup != nullptr || is_renewal ? live_session(visit, client) : nullptr;
+  if (is_renewal && renew(visit, client, request, admitted_saves)) {
+    return;
+  }
+  const Session* session = lookup != nullptr ? live_session(visit, client) : nullptr;
   if (session != nullptr && session->epoch == request.epoch) {
-    if (std::optional<Answer> answer = is_renewal ? renew(visit, *session, request, admitted_saves)
-                                                  : look_up(visit, request.owner, *lookup)) {
+    if (std::optional<Answer> answer = look_up(visit, request.owner, *lookup)) {
       client.queue.send(ShardReply{request.shard, request.epoch, *std::move(answer)});
-      if (lookup != nullptr && lookup->is_use) {
+      if (lookup->is_use) {
         note_left(request.shard, false);
       }
       return;
@@ -241,15 +243,19 @@ void LaneReader::serve_one(const Visit& visit, Client& client, const ShardReques
   note_left(request.shard, lookup != nullptr || is_renewal);
 }
 
-// Null unless this thread may answer that link by itself.
+// Null unless this thread may answer that link's lookups by itself.
 Session* LaneReader::live_session(const Visit& visit, Client& client) {
+  return visit.lane->latest < visit.shard->sure_until() ? open_session(visit, client) : nullptr;
+}
+
+Session* LaneReader::open_session(const Visit& visit, Client& client) {
   const Lane& lane = *visit.lane;
   if (!lane.view.outlook || raw(visit.id) >= client.sessions.size()) {
     return nullptr;
   }
   Session& session = client.sessions[raw(visit.id)];
-  const bool is_live = session.term == lane.view.outlook->term() && lane.latest < session.expires;
-  return is_live && visit.shard->is_sure(lane.latest) ? &session : nullptr;
+  const bool is_open = session.term == lane.view.outlook->term() && lane.latest < session.expires;
+  return is_open ? &session : nullptr;
 }
 
 std::optional<LaneReader::Answer> LaneReader::look_up(const Visit& visit, Incarnation asker,
@@ -288,20 +294,27 @@ std::optional<LaneReader::Answer> LaneReader::look_up(const Visit& visit, Incarn
   return outlook.found(*record, asker, sources);
 }
 
-std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session& session,
-                                                    const ShardRequest& request,
-                                                    Percent admitted_saves) const {
+// False if the writer has to answer it. A leader whose own lease has run out still gives what it
+// could have given at its last sure moment, which is all that a successor waits for. So late
+// heartbeats shorten serving leases, and do not end them.
+bool LaneReader::renew(const Visit& visit, Client& client, const ShardRequest& request,
+                       Percent admitted_saves) const {
   Lane& lane = *visit.lane;
   const auto& renew = std::get<protocol::Renew>(request.body);
-  if (renew.term != session.term || !lane.view.outlook->has(request.owner)) {
-    return std::nullopt;
+  Session* session = open_session(visit, client);
+  const Duration unsure_for = lane.latest - std::min(lane.latest, visit.shard->sure_until());
+  if (session == nullptr || session->epoch != request.epoch || session->term != renew.term ||
+      unsure_for >= protocol::kServingLease || !lane.view.outlook->has(request.owner)) {
+    return false;
   }
-  session.expires = lane.latest + with_drift(protocol::kServingLease);
+  session->expires = lane.latest + with_drift(protocol::kServingLease);
   lane.errands.in_order.emplace_back(
       Extended{request.owner, request.epoch, lane.latest, renew.fill, *renew.keeps_earlier_lease});
   protocol::Renewed renewed = answer_to(renew, lane.view.renewal, admitted_saves);
+  renewed.sent -= with_drift(unsure_for);
   renewed.is_crowded = is_crowded_;
-  return renewed;
+  client.queue.send(ShardReply{request.shard, request.epoch, renewed});
+  return unsure_for == 0s;
 }
 
 void LaneReader::note_left(GroupId id, bool is_awaited) {

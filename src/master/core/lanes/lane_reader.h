@@ -73,11 +73,12 @@ class LaneReader {
                            const Digest& key);
   void serve_one(const Visit& visit, Client& client, const protocol::ShardRequest& request,
                  Percent admitted_saves);
+  static Session* open_session(const Visit& visit, Client& client);
   static Session* live_session(const Visit& visit, Client& client);
   static std::optional<Answer> look_up(const Visit& visit, Incarnation asker,
                                        const protocol::Lookup& lookup);
-  std::optional<Answer> renew(const Visit& visit, Session& session,
-                              const protocol::ShardRequest& request, Percent admitted_saves) const;
+  bool renew(const Visit& visit, Client& client, const protocol::ShardRequest& request,
+             Percent admitted_saves) const;
   void note_left(GroupId id, bool is_awaited);
 
   Shared& shared_;

@@ -27,6 +27,7 @@ class HedgePolicy {
   // The median leader's, which no minority of slow ones can move. Masters that lead nothing are
   // quick in any overload, so they count only beside a lone leader. Zero until one has answered.
   Duration usual_round_trip();
+  Duration round_trip(LinkId master) { return masters_[master].round_trip; }
   std::optional<Time> overdue_since(LinkId master) const;
 
   void set_leaders(std::set<LinkId> leaders);

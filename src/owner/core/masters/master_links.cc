@@ -365,6 +365,10 @@ Time MasterLinks::flush() {
   return outbox_.flush(state_.now, [&](LinkId link, ByteSpan batch) {
     traffic_.count_frame(link);
     hooks_.transmit(link, batch);
+    // One master may be far behind the median, and its renewals wait behind every owner's packets.
+    if (hedge_policy_.round_trip(link) / 2 >= kLongestGap) {
+      outbox_.hold_until(link, state_.now + kLongestGap);
+    }
   });
 }
 
