@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <spawn.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -95,19 +94,8 @@ CallReply carry_out(const DiskChannel::Call& call, const std::filesystem::path& 
   return reply_of(move_ranges(files, call, buffer));
 }
 
-MutableByteSpan nth_buffer(MutableByteSpan buffers, size_t number) {
-  return buffers.subspan(number * kDiskBufferBytes, kDiskBufferBytes);
-}
-
-// Empty if that fails.
-MutableByteSpan map_buffers(const Fd& memory, size_t channels) {
-  const size_t bytes = channels * kDiskBufferBytes;
-  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  if (start == MAP_FAILED) {
-    return {};
-  }
-  madvise(start, bytes, MADV_DONTDUMP);  // They have values in them.
-  return {static_cast<std::byte*>(start), bytes};
+MutableByteSpan nth_buffer(const pool::Mapping& buffers, size_t number) {
+  return buffers.bytes().subspan(number * kDiskBufferBytes, kDiskBufferBytes);
 }
 
 // Its arguments are the folder, and then the numbers of the files that it inherits.
@@ -145,14 +133,15 @@ void run_if_disk_process(int argc, char** argv) {
   for (const char* number : std::span(argv + 3, argv + argc)) {
     sockets.emplace_back(std::stoi(number));
   }
-  const MutableByteSpan buffers = map_buffers(Fd(std::stoi(argv[2])), sockets.size());
-  POOLKV_CHECK(!buffers.empty());
+  const auto mapping = pool::Mapping::of(Fd(std::stoi(argv[2])), sockets.size() * kDiskBufferBytes,
+                                         pool::Access::kReadWrite);
+  POOLKV_CHECK(mapping);
   DiskFiles files;
   for (size_t number = 0; number < sockets.size(); ++number) {
     std::thread([&, number] {
       const Fd& socket = sockets[number];
       while (const auto call = receive_message<DiskChannel::Call>(socket)) {
-        send_message(socket, carry_out(*call, folder, files, nth_buffer(buffers, number)));
+        send_message(socket, carry_out(*call, folder, files, nth_buffer(*mapping, number)));
       }
     }).detach();
   }
@@ -217,23 +206,21 @@ Result<> DiskChannel::order(const Call& call) {
 
 Result<std::unique_ptr<DiskProcess>> DiskProcess::start(const std::filesystem::path& folder,
                                                         size_t channels) {
-  Fd memory(memfd_create("poolkv-disk-buffers", MFD_CLOEXEC));
-  const bool is_sized =
-      ftruncate(memory.get(), static_cast<off_t>(channels * kDiskBufferBytes)) == 0;
-  const MutableByteSpan buffers = is_sized ? map_buffers(memory, channels) : MutableByteSpan();
-  if (buffers.empty()) {
-    return errno_error("cannot make the disk's buffers");
+  const uint64_t bytes = pool::round_up(channels * kDiskBufferBytes, pool::kHugePageBytes);
+  auto memory = pool::share_memory("poolkv-disk-buffers", bytes, pool::Writers::kAnyone);
+  if (!memory) {
+    return memory.error();
   }
-  std::unique_ptr<DiskProcess> process(new DiskProcess(buffers));
+  std::unique_ptr<DiskProcess> process(new DiskProcess(std::move(memory->mapping)));
 
   std::vector<Fd> inherited;
-  inherited.push_back(std::move(memory));
+  inherited.push_back(std::move(memory->file));
   for (size_t number = 0; number < channels; ++number) {
     std::array<int, 2> ends{};
     if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
       return errno_error("cannot make sockets for the disk's process");
     }
-    process->channels_.emplace_back(Fd(ends[0]), nth_buffer(buffers, number));
+    process->channels_.emplace_back(Fd(ends[0]), nth_buffer(process->buffers_, number));
     inherited.emplace_back(ends[1]);
   }
   const Result<pid_t> child = spawn_child(folder, inherited);
@@ -250,7 +237,6 @@ DiskProcess::~DiskProcess() {
   while (child_ > 0 && waitpid(child_, nullptr, WNOHANG) == 0 && Clock::now() < until) {
     std::this_thread::sleep_for(1ms);
   }
-  munmap(buffers_.data(), buffers_.size());
 }
 
 void DiskProcess::stop() const {

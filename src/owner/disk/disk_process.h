@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "owner/disk/disk_files.h"
+#include "pool/memory.h"
 
 namespace poolkv::owner {
 
@@ -69,9 +70,9 @@ class DiskProcess {
   void stop() const;
 
  private:
-  explicit DiskProcess(MutableByteSpan buffers) : buffers_(buffers) {}
+  explicit DiskProcess(pool::Mapping buffers) : buffers_(std::move(buffers)) {}
 
-  MutableByteSpan buffers_;
+  pool::Mapping buffers_;
   std::vector<DiskChannel> channels_;
   pid_t child_ = -1;
 };

@@ -1,3 +1,8 @@
+#include <sys/resource.h>
+
+#include <fstream>
+#include <iterator>
+
 #include "scratch_drive.h"
 
 namespace poolkv::owner {
@@ -13,6 +18,14 @@ class IndexOnDisk : public ScratchDrive {
   IndexOnDisk() {
     open_and_sync();
     write_page(0, 0);
+  }
+
+  static void fail_writes_beyond(rlim_t offset) {
+    std::ifstream list("/proc/thread-self/children");
+    const std::vector<pid_t> children(std::istream_iterator<pid_t>(list), {});
+    ASSERT_FALSE(children.empty());
+    const rlimit limit{offset, RLIM_INFINITY};
+    ASSERT_EQ(prlimit(children.back(), RLIMIT_FSIZE, &limit, nullptr), 0);
   }
 
   void close_cleanly() {
@@ -35,6 +48,18 @@ TEST_F(IndexOnDisk, ForgetsAClearedRowUnlessItIsWrittenAgain) {
   write_page(1, 2);
   sync();
   EXPECT_THAT(rows_found(), ElementsAre(1));
+}
+
+TEST_F(IndexOnDisk, SyncsOnlyOnceAFailedClearIsMadeGoodAndKeepsNoRowOfAFailedWrite) {
+  fail_writes_beyond(offset_of(DiskRowId{0}));
+  drive_->clear(DiskRowId{0});
+  EXPECT_EQ(sync(), DiskResult::kFailed);
+  DiskRow row = row_of(1, {0, 100}, {{1, 1}});
+  EXPECT_EQ(write(row, {0, 100}), DiskResult::kFailed);
+  EXPECT_EQ(sync(), DiskResult::kFailed);
+  fail_writes_beyond(RLIM_INFINITY);
+  EXPECT_EQ(sync(), DiskResult::kDone);
+  EXPECT_THAT(rows_found(), IsEmpty());
 }
 
 TEST_F(IndexOnDisk, HoldsTheLabelOfTheLargestFleet) {
