@@ -32,6 +32,28 @@ REPLAYS = {
     "burst": ("", "--workload burst --pool 1GiB --workers 24 --load 7"),
     "long": ("", "--workload long --pool 2GiB --workers 1 --duration 30 --load 2"),
 }
+# Hits with disks of eight times the pools, which may write all of what the trace saves without one,
+# 25% or 8%. Those limits, in KiB, are lowered by the minute's worth that an owner may run ahead.
+TINY = "--block-size 16KiB --pool 32MiB --disk 256MiB --server-flags=--disk-write-limit="
+REPLAYS |= {
+    "disk-agents": (AGENTS, f"{TINY}0 --load 10"),
+    "disk-agents-25": (AGENTS, f"{TINY}668KiB --load 4"),
+    "disk-agents-8": (AGENTS, f"{TINY}214KiB --load 4"),
+    "disk-conversations": (CONVERSATIONS, f"{TINY}0 --load 30"),
+    "disk-conversations-25": (CONVERSATIONS, f"{TINY}767KiB --load 15"),
+    "disk-conversations-8": (CONVERSATIONS, f"{TINY}245KiB --load 15"),
+}
+# The pools hold all of these, so with disks too every hit is from memory.
+IN_MEMORY = {
+    "agents-in-memory": (AGENTS, "--block-size 256KiB --pool 1GiB --requests 1200 --load 30"),
+    "conversations-in-memory": (
+        CONVERSATIONS,
+        "--block-size 64KiB --pool 1GiB --requests 2400 --load 70",
+    ),
+}
+REPLAYS |= IN_MEMORY | {
+    f"disk-{name}": (trace, f"--disk 8GiB {flags}") for name, (trace, flags) in IN_MEMORY.items()
+}
 WRONG_ANSWERS = 3  # The benchmark's exit status.
 
 Report = dict[str, Any]
@@ -57,6 +79,9 @@ def describe_replay(report: Report) -> str:
     for name in ("wrong_answers", "failed_requests", "abandoned_requests", "cold_buffers"):
         if report.get(name):
             text += f" {name.partition('_')[0]}={report[name]}"
+    if "disk_hit_share" in report:
+        text += " hit {byte_hit_ratio:.1%}, {disk_hit_share:.0%} from disk,".format(**report)
+        text += f" wrote {report['disk_written_bytes'] / 1e9:.2f} GB"
     if not report["kept_up"]:
         text += " behind"
     for period, part in report.get("burst", {}).items():
@@ -86,6 +111,15 @@ def describe_prefix(report: Report) -> str:
     prefix = report["prefix"]
     bare = ", ".join("{gb_per_second:.1f} on {streams}".format(**row) for row in prefix["bare"])
     return f"{prefix['gb_per_second']:.1f} GB/s evicted={prefix['evictions']} bare {bare} streams"
+
+
+def describe_disk(report: Report) -> str:
+    lines = [
+        "{block} fio {fio:.1f} GB/s ".format(**row)
+        + " ".join(f"{way} {row[way] / row['fio']:.2f}x" for way in ("own", "other", "views"))
+        for row in report["gb_per_second"]
+    ]
+    return "\n".join([*lines, f"loaded {report['loaded_share']:.0%}"])
 
 
 def describe_match(report: Report) -> str:
@@ -178,13 +212,15 @@ OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
     "copies": ("remote --only copies --samples 200", describe_copies),
     "full-rate": ("remote --only full-rate", describe_full_rate),
     "prefix": ("remote --only prefix", describe_prefix),
+    "disk-prefix": ("disk", describe_disk),
     "match": ("remote --only match --samples 100", describe_match),
     "local": ("local --seconds 0.5", describe_local),
     "fanout": ("fanout --hosts 8 32 --rounds 5", describe_fanout),
     "flood": ("flood", describe_flood),
     **{name: (flags, describe_control) for name, flags in CONTROL.items()},
 }
-FROM_PYTHON = "env PYTHONPATH=tests .venv/bin/python bench/python/remote_restore.py"
+PYTHON = "env PYTHONPATH=tests .venv/bin/python"
+FROM_PYTHON = {"python": "bench/python/remote_restore.py", "disk-python": "bench/python/disk.py"}
 
 
 class BrokeOff(Exception):
@@ -219,18 +255,21 @@ def run_case(case: str, options: argparse.Namespace) -> Iterator[tuple[int, str]
         command[-1] = load or command[-1]
         command += ["--trace", str(Path(options.traces, trace))] if trace else []
         for store in options.stores.split(","):
+            if "--disk" in command and not store.startswith("poolkv"):
+                continue
             status, text = measure([*command, "--store", store], describe_replay)
             yield status, f"{store} {text}"
     elif name in OTHERS:
         flags, describe = OTHERS[name]
         yield measure([options.bench, *flags.split(), *options.flags.split()], describe)
     else:
-        ran = subprocess.run(FROM_PYTHON.split(), capture_output=True, text=True, check=False)
+        command = [*PYTHON.split(), FROM_PYTHON[name]]
+        ran = subprocess.run(command, capture_output=True, text=True, check=False)
         yield (1, str(BrokeOff(ran))) if ran.returncode else (0, "; ".join(ran.stdout.splitlines()))
 
 
 def parse_options() -> argparse.Namespace:
-    names = [*REPLAYS, *OTHERS, "python"]
+    names = [*REPLAYS, *OTHERS, *FROM_PYTHON]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", metavar="CASE", help=", ".join(names))
     parser.add_argument("--stores", default="poolkv-copies,memcached,valkey,mooncake")

@@ -37,18 +37,11 @@ class RemoteCommand : public Command {
       options.owner_flags.push_back(owner_flag_);
     }
     const auto cluster = ScratchCluster::launch(options);
-    if (!cluster) {
-      return cluster.error();
+    auto clients = cluster ? connect_to_all((*cluster)->nodes()) : cluster.error();
+    if (!clients) {
+      return clients.error();
     }
-    std::vector<Client> clients;
-    for (const local::Node& owner : (*cluster)->nodes().owners) {
-      Result<Client> client = Client::connect(owner.socket);
-      if (!client) {
-        return client.error();
-      }
-      clients.push_back(*std::move(client));
-    }
-    Testbed testbed((*cluster)->nodes(), std::move(clients));
+    Testbed testbed((*cluster)->nodes(), *std::move(clients));
     return measure(testbed, bare);
   }
 

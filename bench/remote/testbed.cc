@@ -12,7 +12,7 @@ constexpr size_t kMostVainTurns = 1000;
 constexpr auto kLongestRestore = 60s;
 
 Error came_back_short() {
-  return {ErrorCode::kRetry, "a restore of pinned blocks came back short"};
+  return {ErrorCode::kRetry, "a restore came back short"};
 }
 
 Result<std::vector<View>> read(Client& reader, Keys keys) {
@@ -38,6 +38,18 @@ std::vector<Key> keys_of(Blocks blocks) {
     keys.emplace_back(block.key);
   }
   return keys;
+}
+
+Result<std::vector<Client>> connect_to_all(const local::Cluster& cluster) {
+  std::vector<Client> clients;
+  for (const local::Node& owner : cluster.owners) {
+    Result<Client> client = Client::connect(owner.socket);
+    if (!client) {
+      return client.error();
+    }
+    clients.push_back(*std::move(client));
+  }
+  return clients;
 }
 
 Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t size,
@@ -135,7 +147,7 @@ Result<> Testbed::match(Blocks blocks) {
   return {};
 }
 
-Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
+Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room, size_t host) {
   const std::vector<Key> keys = keys_of(blocks);
   std::vector<Scatter> buffers;
   for (const Block& block : blocks) {
@@ -143,7 +155,7 @@ Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
   }
   const Time start = Clock::now();
   const Result<std::vector<size_t>> sizes =
-      clients_[kReaderHost].restore_into(keys, buffers, kLongestRestore);
+      clients_[host].restore_into(keys, buffers, kLongestRestore);
   const Duration wait = Clock::now() - start;
   if (!sizes || sizes->size() < blocks.size()) {
     return sizes ? came_back_short() : sizes.error();

@@ -21,6 +21,8 @@ using Blocks = std::span<const Block>;
 
 std::vector<Key> keys_of(Blocks blocks);
 
+Result<std::vector<Client>> connect_to_all(const local::Cluster& cluster);
+
 // Thread-safe.
 class Testbed {
  public:
@@ -50,8 +52,8 @@ class Testbed {
 
   // An error unless that client finds them all.
   Result<> match(Blocks blocks);
-  // Through that client into `room`, which is as large as the blocks.
-  Result<Duration> restore_into(Blocks blocks, MutableByteSpan room);
+  // Into `room`, which is as large as the blocks.
+  Result<Duration> restore_into(Blocks blocks, MutableByteSpan room, size_t host = kReaderHost);
 
   struct Streamed {
     Duration first{};

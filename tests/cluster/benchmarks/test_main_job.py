@@ -33,6 +33,16 @@ def test_remote_restores_are_checked_and_described(
     assert expected in describe(report)
 
 
+def test_restores_from_disk_are_checked_and_described(tmp_path: Path) -> None:
+    path = tmp_path / "report.json"
+    lighter = ["--owners=2", "--pool=32MiB", "--disk=128MiB", "--block-kib=64"]
+    output_of("poolkv-bench", "disk", *lighter, "--json", path)
+    report = json.loads(path.read_text())
+    assert report["wrong_answers"] == 0 and report["loaded_share"] > 0
+    _, describe = runpy.run_path(str(MAIN_JOB))["OTHERS"]["disk-prefix"]
+    assert "64 KiB fio" in describe(report)
+
+
 def test_stalls_and_a_failover_of_masters_are_checked_and_described(tmp_path: Path) -> None:
     path = tmp_path / "report.json"
     fleet = ["--owners", 8, "--threads", 1, "--keys", 2000, "--shards", 4]
