@@ -39,6 +39,16 @@ def private_mounts() -> Iterator[None]:
             os.chdir(folder)
 
 
+@contextmanager
+def frozen(volume: Path) -> Iterator[None]:
+    assert volume.is_mount(), "it would freeze the filesystem around it"
+    _shell("fsfreeze", "--freeze", volume)
+    try:
+        yield
+    finally:
+        _shell("fsfreeze", "--unfreeze", volume)
+
+
 class ThinStore:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
