@@ -13,7 +13,7 @@ Result<> write_rows(DiskChannel& disk, const std::map<DiskRowId, RowBytes>& rows
     for (size_t count = 0; next != rows.end() && count < kRowsInABuffer; ++next, ++count) {
       copy_bytes(next->second, &disk.buffer()[count * kRowBytes]);
       const uint64_t offset = offset_of(next->first);
-      if (ranges.empty() || ranges.back().offset + ranges.back().size != offset) {
+      if (ranges.empty() || ranges.back().end() != offset) {
         ranges.push_back({offset, 0});
       }
       ranges.back().size += kRowBytes;

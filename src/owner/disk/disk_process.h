@@ -19,6 +19,8 @@ inline constexpr uint32_t kDiskBufferBytes = 512 * kKiB;
 struct FileRange {
   uint64_t offset = 0;
   uint32_t size = 0;
+
+  uint64_t end() const { return offset + size; }
 };
 
 // One thread's way to `DiskFiles`, with a thread of the child at its other end. Each call waits for

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <condition_variable>
-#include <deque>
+#include <list>
 #include <mutex>
 
 #include "owner/disk/disk_process.h"
@@ -14,15 +16,16 @@ struct PieceBatch {
   struct Part {
     std::shared_ptr<ValueIo> value;
     size_t piece = 0;
-    MutableByteSpan pages;  // In the thread's buffer. None if the value had failed already.
+    MutableByteSpan pages;  // In the thread's buffer.
   };
 
   std::vector<Part> parts;
   FileRange range;
 };
 
-// The pieces that wait for a thread. Neighbours on the disk are taken together, so that small
-// values share a system call, while many threads share a large one. For any thread.
+// The pieces that wait for a thread. The oldest is taken with its neighbours on the disk, wherever
+// those stand in line, since a restore asks for them over several links. So small values share a
+// system call, while many threads share a large one. For any thread.
 class PieceQueue {
  public:
   // Wakes nobody, so that its neighbours can join it.
@@ -34,11 +37,20 @@ class PieceQueue {
   void close();
 
  private:
+  struct Waiting {
+    PieceBatch::Part part;
+    FileRange range;
+  };
+  using Line = std::list<Waiting>;
+  using ByOffset = absl::btree_multimap<uint64_t, Line::iterator>;
+
+  ByOffset::iterator first_of_batch(size_t most_bytes);
   PieceBatch take_neighbours(MutableByteSpan buffer);
 
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<PieceBatch::Part> parts_;
+  Line line_;
+  ByOffset by_offset_;
   bool is_closed_ = false;
   std::atomic<bool> has_news_ = false;
 };

@@ -117,13 +117,13 @@ TEST_F(ValuesOnDisk, LeaveThePoolAloneOnceTheirReadIsAbandoned) {
   }
 }
 
-TEST(PieceQueue, JoinsNeighboursUpToABuffer) {
+TEST(PieceQueue, JoinsTheOldestPiecesNeighboursUpToABuffer) {
   PieceQueue queue;
-  for (const PageRun run : {PageRun{0, 1}, {1, 2}, {3, kPiecePages + 1}, {900, 1}}) {
+  for (const PageRun run : {PageRun{11, 1}, {0, 2}, {13, kPiecePages + 1}, {12, 1}, {10, 1}}) {
     queue.add(std::make_shared<ValueIo>(DiskOpId{}, DiskRow{.runs = {run}}, MutableByteSpan()));
   }
   Bytes buffer(kPiecePages * kDiskPageBytes);
-  for (const uint32_t pages : {3U, kPiecePages, 1U, 1U}) {
+  for (const uint32_t pages : {3U, 2U, kPiecePages, 1U}) {
     EXPECT_EQ(queue.take(buffer)->range.size, pages * kDiskPageBytes);
   }
 }
