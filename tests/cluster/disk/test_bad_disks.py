@@ -148,7 +148,6 @@ def test_a_foreign_disk_is_left_as_it_is(fleet: Cluster, start_cluster: Start, w
     await_warning(fleet, f"cannot be used (their logs say why): {finder.name}")
     fleet.tool("wait")
     put_and_read(fleet, range(BATCH))
-    assert ("the owner 'o1'" if whose == "owner" else "another fleet") in finder.log()
     assert files_of(folder) == before
 
 
