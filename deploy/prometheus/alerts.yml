@@ -137,6 +137,8 @@ groups:
         expr: >-
           increase(poolkv_owner_damaged_copies_total[15m]) > 0
           or increase(poolkv_owner_disowned_copies_total[15m]) > 0
+          unless on (instance)
+          max_over_time(poolkv_owner_disk_state{state=~"failing|stalled"}[20m]) == 1
         for: 0m
         labels: {severity: page}
         annotations:

@@ -206,7 +206,9 @@ tests:
       - {series: 'poolkv_owner_disk_state{instance="c",state="working"}', values: 1x13}
       - {series: 'poolkv_owner_disk_state{instance="d",state="none"}', values: 1x13}
       - {series: 'poolkv_owner_disk_errors_total{instance="c"}', values: 0x5 1x7}
+      - {series: 'poolkv_owner_disowned_copies_total{instance="b"}', values: 0x5 1x7}
     alert_rule_test:
+      - {eval_time: 10m, alertname: PoolkvBadCopies}
       - {eval_time: 2m, alertname: PoolkvOwnerDiskOutOfOrder}
       - eval_time: 10m
         alertname: PoolkvOwnerDiskOutOfOrder
