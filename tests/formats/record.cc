@@ -42,6 +42,7 @@ void record(Format format) {
   if (format >= Format::k11) {
     recorder.record<FormatRange>("FormatRange");
     recorder.record<protocol::Lent>("protocol::Lent");
+    recorder.record<owner::HeaderSeal>("owner::HeaderSeal");
     recorder.record<owner::IndexHeader>("owner::IndexHeader");
     recorder.record<owner::StoredRow>("owner::StoredRow");
   }

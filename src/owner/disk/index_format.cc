@@ -7,12 +7,6 @@
 namespace poolkv::owner {
 namespace {
 
-// These come before a header's bytes in every format.
-struct HeaderSeal {
-  uint64_t checksum = 0;
-  uint64_t size = 0;
-};
-
 std::optional<ByteSpan> unseal_header(ByteSpan bytes) {
   const std::optional<HeaderSeal> seal = decode_first<HeaderSeal>(bytes);
   if (!seal || seal->size > bytes.size() - sizeof *seal) {

@@ -18,6 +18,12 @@ inline constexpr uint32_t kHeaderBytes = 128 * kKiB;  // Room for a label with t
 // It divides a sector, so a power loss does not tear a row.
 inline constexpr uint32_t kRowBytes = 128;
 
+// These come before a header's bytes in every format.
+struct HeaderSeal {
+  uint64_t checksum = 0;
+  uint64_t size = 0;
+};
+
 struct IndexHeader {
   uint64_t sequence = 0;  // Counts the disk's syncs, across runs.
   std::string owner;
