@@ -11,7 +11,9 @@ SIZES = [16 * MIB]
 
 def test_a_value_is_not_asked_for_again_because_its_stripes_share_a_slow_link(hosts):
     hosts.found(MASTERS, "--shards", 2)
-    owners = [hosts.start_owner(host, MASTERS, pool_mib=128) for host in range(3)]
+    # If the reader draws the first copies, it must be full while the writer still keeps its own.
+    pools = enumerate([256, 256, 128])
+    owners = [hosts.start_owner(host, MASTERS, pool_mib=mib) for host, mib in pools]
     wait_until(lambda: all(owner.is_ready() for owner in owners), "all are ready")
     reader = RemoteReader(hosts.connect(owners[0]), owners[2], hosts.connect(owners[2]))
     for _ in range(4):  # A holder gets more links as it is used.
