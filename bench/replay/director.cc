@@ -19,6 +19,26 @@ constexpr Duration kLongestOverrun = 60s;  // Far beyond every timeout: somethin
 struct FillSum {
   Fill sum;
   uint32_t samples;
+  DiskTraffic last;
+
+  void add(const Fill& fill) {
+    sum.all += fill.all;
+    sum.saved += fill.saved;
+    sum.disks += fill.disks;
+    for (const auto count : {&DiskTraffic::hit_bytes, &DiskTraffic::written_bytes}) {
+      // A count falls when a host restarts.
+      if (samples > 0 && fill.disk_traffic.*count > last.*count) {
+        sum.disk_traffic.*count += fill.disk_traffic.*count - last.*count;
+      }
+    }
+    last = fill.disk_traffic;
+    ++samples;
+  }
+
+  Fill mean() const {
+    return {ratio(sum.all, samples), ratio(sum.saved, samples), ratio(sum.disks, samples),
+            sum.disk_traffic};
+  }
 };
 
 class Director {
@@ -157,8 +177,7 @@ class Director {
 
   void add_fill_sample() const {
     if (const std::optional<Fill> fill = store_.fill()) {
-      FillSum& total = fill_[0];
-      total = {{total.sum.all + fill->all, total.sum.saved + fill->saved}, total.samples + 1};
+      fill_[0].add(*fill);
     }
   }
 
@@ -170,9 +189,7 @@ class Director {
       recording_.cpu_seconds_by_kind[kind] += meter_->seconds_of(pid);
     }
     add_fill_sample();  // So that even the shortest trace has one.
-    const FillSum total = fill_[0];
-    recording_.mean_fill = {ratio(total.sum.all, total.samples),
-                            ratio(total.sum.saved, total.samples)};
+    recording_.mean_fill = fill_[0].mean();
   }
 
   const Trace& trace_;

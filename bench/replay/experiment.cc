@@ -45,6 +45,8 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
        "--replicas must be from 1 to the number of --owners"},
       {experiment.dir.empty() || store_name == "poolkv",
        "--dir names a poolkv cluster; for another store give --owners and --pool instead"},
+      {store.disk_bytes == 0 || (!is_peer(store_name) && experiment.dir.empty()),
+       "--disk is only for a poolkv cluster that the benchmark starts itself"},
   };
   for (const auto& [holds, message] : rules) {
     if (!holds) {
@@ -152,6 +154,7 @@ void Experiment::declare(Flags& flags) {
   flags.add("--masters", &store_options.masters, "In the benchmark's own cluster");
   flags.add("--owners", &store_options.hosts, "In the benchmark's own cluster");
   flags.add_size("--pool", &store_options.pool_bytes, "Of each of those owners");
+  flags.add_size("--disk", &store_options.disk_bytes, "Of each of them, in $TMPDIR; 0 for none");
   flags.add("--replicas", &store_options.replicas, "Copies of each value there");
   flags.add("--zones", &store_options.zones, "That poolkv's nodes take in turn there; 0 for none");
   flags.add("--server-flags", &server_flags, "For each host's server, or Mooncake's master");
@@ -199,8 +202,7 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   }
   std::optional<double> fleets_ideal_hits;
   if (trace && seat.is_taken()) {
-    fleets_ideal_hits =
-        ideal_lru_byte_hit_ratio(*trace, usable_capacity(shape.total_pool_bytes, shape.replicas));
+    fleets_ideal_hits = ideal_lru_byte_hit_ratio(*trace, capacity_of(shape));
     trace = seat.own_part(*trace);
   }
   if (!trace) {

@@ -205,6 +205,19 @@ void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
   report.set("saved_gb_per_second", ratio(timed.sum(&Outcome::written_bytes), seconds) / 1e9);
 }
 
+void add_disks(const Sample& timed, const Fill& fill, StoreShape shape, Report& report) {
+  if (shape.total_disk_bytes == 0) {
+    return;
+  }
+  const auto [hit_bytes, written_bytes] = fill.disk_traffic;
+  report.set("total_disk_bytes", shape.total_disk_bytes);
+  report.set("disk_fill", fill.disks);
+  report.set("disk_hit_share", ratio(hit_bytes, timed.sum(&Outcome::verified_bytes)));
+  report.set("disk_written_bytes", written_bytes);
+  report.set("disk_written_share",
+             ratio(written_bytes, shape.replicas * timed.sum(&Outcome::written_bytes)));
+}
+
 // A backlog grows if the run's last requests take far longer than its first.
 void add_service(const Trace& trace, const Sample& timed, Report& report) {
   const Duration span = 3 * trace.warm_up();
@@ -390,11 +403,15 @@ size_t owners_ended(const Trace& trace) {
 
 }  // namespace
 
+uint64_t capacity_of(StoreShape shape) {
+  return usable_capacity(shape.total_pool_bytes + shape.total_disk_bytes, shape.replicas);
+}
+
 void add_figures(const Trace& trace, const Recording& recording, StoreShape shape, bool keeps_pins,
                  Report& report) {
   const Sample all(trace, recording.outcomes);
   const Sample timed = all.due(trace.warm_up());
-  const uint64_t capacity = usable_capacity(shape.total_pool_bytes, shape.replicas);
+  const uint64_t capacity = capacity_of(shape);
   report.set("timed_seconds", in_seconds(recording.timed));
   report.set("requests", trace.requests.size());
   report.set("requests_of_dead_workers", trace.requests.size() - all.size());
@@ -405,6 +422,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   add_hits_and_puts(timed, in_seconds(recording.timed), report);
   report.set("pool_fill", recording.mean_fill.all);
   report.set("saved_fill", recording.mean_fill.saved);
+  add_disks(timed, recording.mean_fill, shape, report);
   add_cpu(timed, recording, report);
   add_phases(restores_of(timed), report);
   add_tail(restores_of(timed), report);

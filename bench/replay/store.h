@@ -79,12 +79,21 @@ struct StoreShape {
   uint32_t hosts = 0;
   uint64_t total_pool_bytes = 0;
   uint32_t replicas = 0;
+  uint64_t total_disk_bytes = 0;
 };
 
-// Shares of the pools that values' own bytes fill.
+// Of all hosts together.
+struct DiskTraffic {
+  uint64_t hit_bytes = 0;
+  uint64_t written_bytes = 0;
+};
+
+// Shares of the pools, and of the disks, that values' own bytes fill.
 struct Fill {
   double all = 0;
   double saved = 0;
+  double disks = 0;
+  DiskTraffic disk_traffic;  // Since each host's start.
 };
 
 struct StoreProcess {
@@ -102,6 +111,7 @@ struct StoreOptions {
   uint32_t masters = 3;
   uint32_t hosts = 4;
   uint64_t pool_bytes = 256 * kMiB;  // On each host.
+  uint64_t disk_bytes = 0;
   uint32_t replicas = 2;
   uint32_t zones = 0;
   std::vector<std::string> server_flags;  // For each host's server, or Mooncake's master.

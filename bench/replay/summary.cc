@@ -97,6 +97,12 @@ std::string facts_text(const Report& report) {
   }
   line("Pools", fmt::format("{:.1f}% full of values, {:.1f}% of saved ones", percent("pool_fill"),
                             percent("saved_fill")));
+  if (number("total_disk_bytes") > 0) {
+    line("Disks",
+         fmt::format(
+             "{:.1f}% full; gave {:.0f}% of the bytes that hit, and took {:.0f}% of those saved",
+             percent("disk_fill"), percent("disk_hit_share"), percent("disk_written_share")));
+  }
   line("Verified", fmt::format("{:.2f} GB/s on {:.2f} cores: {:.2f} GB per core-second",
                                number("verified_gb_per_second"), number("cores.total"),
                                number("verified_gb_per_core_second")));

@@ -35,6 +35,7 @@ class PoolkvStore final : public Store {
     shape_.replicas = fleet->settings.replicas;
     for (const protocol::OwnerStatus& owner : fleet->owners) {
       shape_.total_pool_bytes += owner.member.identity.pool_bytes;
+      shape_.total_disk_bytes += owner.report.disk->size_bytes;
     }
     if (shape_.hosts == 0 || shape_.total_pool_bytes == 0) {
       return Error{ErrorCode::kInvalidArgument, "the cluster has no owners; see `poolkv status`"};
@@ -68,14 +69,20 @@ class PoolkvStore final : public Store {
     uint64_t pools = 0;
     uint64_t saved = 0;
     uint64_t cached = 0;
+    uint64_t on_disks = 0;
+    DiskTraffic traffic;
     for (const protocol::OwnerStatus& owner : fleet->owners) {
       if (owner.member.state == protocol::OwnerState::kLive) {
         pools += owner.member.identity.pool_bytes;
         saved += owner.report.saved_bytes;
         cached += owner.report.cached_bytes;
+        on_disks += owner.report.disk->saved_bytes;
+        traffic.hit_bytes += owner.report.disk->hit_bytes;
+        traffic.written_bytes += owner.report.disk->written_bytes;
       }
     }
-    return Fill{ratio(saved + cached, pools), ratio(saved, pools)};
+    return Fill{ratio(saved + cached, pools), ratio(saved, pools),
+                ratio(on_disks, shape_.total_disk_bytes), traffic};
   }
 
   bool keeps_pins() const override { return true; }
@@ -115,6 +122,7 @@ Result<std::unique_ptr<Store>> launch_store(const StoreOptions& options, Reads r
       .owners = options.hosts,
       .zones = options.zones,
       .pools = {options.pool_bytes},
+      .disk_bytes = options.disk_bytes,
       .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
       .owner_flags = options.server_flags,
       .programs = options.programs};

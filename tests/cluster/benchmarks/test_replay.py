@@ -143,6 +143,27 @@ def test_a_full_peer_keeps_what_was_read_a_moment_ago(tmp_path: Path, store: str
     assert report["byte_hit_ratio"] == report["ideal_lru_byte_hit_ratio"] == 1
 
 
+def test_what_the_pools_cannot_hold_is_hit_on_the_disks(tmp_path: Path) -> None:
+    def line(t_us: int, op: str, key: int) -> str:
+        request = {"t_us": t_us, "host": 0, "worker": 0, "op": op, "keys": [f"{key}"], "size": MIB}
+        return json.dumps(request) + "\n"
+
+    lines = [line(20_000 * key, "put", key) for key in range(48)]
+    lines += [line(2 * 10**6 + 40_000 * turn, "get", turn) for turn in range(48)]
+    trace = tmp_path / "trace.jsonl"
+    trace.write_text("".join(lines))
+    report = replay(tmp_path, "--trace", trace, "--owners", 2, "--pool", "32MiB", "--disk", "64MiB")
+    assert report["wrong_answers"] == 0
+    assert report["ideal_lru_byte_hit_ratio"] == 1
+    assert report["disk_hit_share"] > 0
+    assert report["disk_fill"] > 0
+
+
+def test_a_peer_gets_no_disk() -> None:
+    flags = ["--workload", "chat", "--store", "redis", "--disk", "1GiB"]
+    assert "--disk is only for" in complaint("poolkv-bench", "replay", *flags)
+
+
 def test_a_burst_is_reported_by_period(tmp_path: Path) -> None:
     flags = ["--workload", "burst", "--duration", 3, "--load", 3, "--shrink", 64]
     report = replay(tmp_path, *flags, "--store", "poolkv-copies", "--pool", "64MiB")
