@@ -16,9 +16,10 @@ A choice below that has no figure was argued, and its alternatives were not buil
 ## How bytes leave the disk
 
 Sending straight from the file would save a copy. But nobody would then have checked the hash, and a reader has only the CRC, which is what gave two of the wrong answers.
-So every byte is loaded into an ordinary copy in the pool. Pulls, loans, hints, leases and fences then needed no new rule, and the transfer protocol no new message: a source already answers an ask that must wait with a sign of life.
+So every byte is loaded into an ordinary copy in the pool. Pulls, loans, hints, leases and fences then needed no new rule.
 
 A reader leaves a holder that brings nothing for 25 ms, and asks the other, which reads the same bytes from its own disk. So hosts take turns in the line of loads.
+We guessed that this would do. But on busy cores up to 19% of a direct restore was still loaded twice. A holder now says that it is loading, and then gets 200 ms. Fetches into the pool still wait only as long as before.
 
 ## Whether a save reads the disk
 
@@ -41,6 +42,11 @@ Letting pins leave memory would give them eight times the room, and let two bad 
 | Wait for it | A save of a key that is on it could neither verify nor replace the value, and would be refused for as long. |
 | Disown all its copies | A pause of a few seconds would start the repair of eight pools. If a whole fleet's volumes paused, it would lose everything. |
 | **Disown those that are asked for** | Chosen. It costs only values that would have been misses meanwhile. |
+
+## What the tests on real files found
+
+A bad copy on disk was reported as one in memory is. So the owner ceased to trust its memory, and every view was verified from then on.
+And if that value was still in the pool, nothing wrote it again. It was later evicted from all holders, though the other disk was sound: 2 of 160 values. It is now written as a repaired copy is.
 
 ## A wrong guess: that quotas needed only the same order on disk
 

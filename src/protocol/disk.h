@@ -30,7 +30,7 @@ struct DiskReport {
   uint64_t saved_bytes = 0;
   uint64_t copies = 0;
   // These count from the start of the incarnation.
-  uint64_t hits = 0;  // Loads for a reader on any host, or for a repair.
+  uint64_t hits = 0;  // Loads for a reader on any host.
   uint64_t hit_bytes = 0;
   uint64_t read_bytes = 0;  // With those for saves and for the scrub.
   uint64_t written_bytes = 0;

@@ -66,6 +66,7 @@ struct Route {
   Incarnation reader{};
   bool is_from_quorum = false;  // A quorum read sent it here, and not a leader, which sends few.
   Since<Format::k11, Delivery> delivery;
+  HintSince<Format::k11, bool> is_for_a_holder;  // A save or a repair wants it, and no reader.
 };
 
 // A stretch of a value.
@@ -83,8 +84,13 @@ struct SpareLink {
 };
 
 inline Route route_of(const Pull& pull) {
-  return {pull.source.incarnation, pull.value.key, pull.value.id,
-          pull.value.size,         pull.reader,    pull.is_from_quorum};
+  return {.source = pull.source.incarnation,
+          .key = pull.value.key,
+          .value = pull.value.id,
+          .size = pull.value.size,
+          .reader = pull.reader,
+          .is_from_quorum = pull.is_from_quorum,
+          .is_for_a_holder = pull.urgency >= Urgency::kSave};
 }
 
 // No call blocks, and none calls TransportEvents before it returns.

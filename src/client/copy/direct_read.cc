@@ -19,6 +19,9 @@ namespace {
 // is judged alone, since they share this host's network, and seldom evenly.
 constexpr Duration kPatienceOnceBegun = 25ms;
 constexpr size_t kLeastProgress = 128 * kKiB;
+// The other holder would have to load the same bytes, which doubles the work of disks that are
+// busy.
+constexpr Duration kPatienceForADisk = 200ms;
 
 // The rest is asked for again only once all links have ended, so none gives up before the others.
 constexpr Duration kGraceAfterOthers = 500us;
@@ -182,7 +185,7 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
       continue;
     }
     low_water_mark.set(receiver.is_near_end() ? 0 : replies.rest_of_chunk());
-    if (!await_bytes(sockets_[link], due(lent, has_begun), permit)) {
+    if (!await_bytes(sockets_[link], due(lent, has_begun, replies.is_source_loading()), permit)) {
       outcome = Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
       break;
     }
@@ -237,11 +240,12 @@ void DirectRead::note_bytes(size_t count, bool are_first) {
   }
 }
 
-Time DirectRead::due(const protocol::LentLink& link, bool has_begun) const {
+Time DirectRead::due(const protocol::LentLink& link, bool has_begun, bool is_loading) const {
   const Time last = last_progress_.load(std::memory_order_relaxed);
   if (has_begun) {
     // To give up drops a value's other stripes too, and they would take as long again.
-    return last + std::max({kPatienceOnceBegun, link.patience, last - loan_.asked});
+    const Duration least = is_loading ? kPatienceForADisk : kPatienceOnceBegun;
+    return last + std::max({least, link.patience, last - loan_.asked});
   }
   const Time others_end = flowing_links_ > 0 ? Clock::now() : last;
   return std::max(loan_.asked + link.patience, others_end + kGraceAfterOthers);

@@ -32,7 +32,8 @@ class DirectRead {
   Value& value_at(uint16_t position);
   bool may_believe() const;
   void note_bytes(size_t count, bool are_first);
-  Time due(const protocol::LentLink& link, bool has_begun) const;  // When to give it up.
+  // When to give it up.
+  Time due(const protocol::LentLink& link, bool has_begun, bool is_loading) const;
   bool await_bytes(const Fd& socket, Time due, CopyThreads::Permit& permit);
 
   Attachment& owner_;

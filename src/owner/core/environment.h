@@ -19,8 +19,9 @@ struct Check {
 };
 
 enum class BadCopy : uint8_t {
-  kDamaged,   // Its bytes have changed.
-  kDisowned,  // It counted towards R, and was damaged or missing.
+  kDamaged,        // Its bytes have changed.
+  kDamagedOnDisk,  // Which says nothing of the memory.
+  kDisowned,       // It counted towards R, and was damaged or missing.
 };
 
 // The rest of what the owner's core asks of its process. No call blocks or calls the core back.

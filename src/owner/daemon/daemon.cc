@@ -464,8 +464,11 @@ void Daemon::on_bad_copy(const protocol::Value& value, BadCopy what) {
           "host's memory is failing, or a process has gone round the client to write to the pool",
           to_hex(value.key), value.size);
       memory_trust_.withdraw("a copy has changed");
-    } else {
+    } else if (what == BadCopy::kDisowned) {
       spdlog::warn("telling the masters that there is no good copy of {} here", to_hex(value.key));
+    } else if (std::has_single_bit(++damaged_on_disk_)) {  // A whole drive may have gone bad.
+      spdlog::warn("dropped a damaged copy of {} from the disk, which makes {} so far",
+                   to_hex(value.key), damaged_on_disk_);
     }
   });
 }

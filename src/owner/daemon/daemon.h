@@ -112,6 +112,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   Parts parts_;
   pool::Pool& pool_ = parts_.kept->pool();
   MemoryTrust memory_trust_;
+  uint64_t damaged_on_disk_ = 0;  // Only for the scrubber's thread.
 
   net::EventLoop loop_;
   net::Links links_;

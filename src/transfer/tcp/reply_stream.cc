@@ -88,6 +88,9 @@ bool ReplyStream::start_reply(const Reply& reply, Receiver& receiver) {
   switch (reply.kind) {
     case ReplyKind::kPong:
       return true;
+    case ReplyKind::kLoading:
+      is_source_loading_ = true;
+      return true;
     case ReplyKind::kDeclined:
       if (awaited) {
         receiver.on_declined(reply.ask);

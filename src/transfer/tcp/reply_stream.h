@@ -50,7 +50,8 @@ class ReplyStream {
   [[nodiscard]] bool received(Room& room, size_t count, Receiver& receiver);
   bool is_within_chunk() const { return chunk_left_ > 0; }
   uint32_t rest_of_chunk() const { return chunk_left_; }
-  Duration backlog() const { return backlog_; }  // By the latest reply.
+  Duration backlog() const { return backlog_; }                  // By the latest reply.
+  bool is_source_loading() const { return is_source_loading_; }  // By any.
 
  private:
   bool start_reply(const Reply& reply, Receiver& receiver);
@@ -60,6 +61,7 @@ class ReplyStream {
   AskId chunk_ask_{};
   uint32_t chunk_left_ = 0;
   Duration backlog_{};
+  bool is_source_loading_ = false;
 };
 
 }  // namespace poolkv::transfer

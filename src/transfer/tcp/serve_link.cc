@@ -50,7 +50,8 @@ Link::Next ServeLink::exchange() {
   const bool was_asked = unanswered_.size() > waiting;
   take_answers();
   if (was_asked && !unanswered_.empty()) {
-    handle(Ping{});  // A relay that still waits for the bytes is not to be taken for stopped.
+    // A source that still waits for the bytes is not to be taken for stopped.
+    append_reply({.kind = is_asked_directly_ ? ReplyKind::kLoading : ReplyKind::kPong}, replies_);
     has_relayed_ = true;
     owes_lull_ = true;
   }
@@ -131,6 +132,7 @@ bool ServeLink::handle(const Ask& ask) {
   const Time deadline = Clock::now() + with_drift(transfer_lease(context_.options.lease, ask.size));
   services_.emplace(ask.id, Service{id, ask, deadline});
   unanswered_.emplace(id, ask.id);
+  is_asked_directly_ = *ask.route.delivery != Delivery::kToPool;
   due_ = std::min(due_.load(), deadline);
   events_.emplace_back(Asked{id, ask.route});
   return true;

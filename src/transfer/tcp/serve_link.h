@@ -66,7 +66,8 @@ class ServeLink : public Link {
   RequestReader reader_;
   FrameWriter writer_;
   bool has_hello_ = false;
-  bool has_relayed_ = false;     // Some ask had to wait for its bytes, since the last Timing.
+  bool is_asked_directly_ = false;  // By the latest ask. Such a one never waits for a relay.
+  bool has_relayed_ = false;        // Some ask had to wait for its bytes, since the last Timing.
   bool may_be_believed_ = true;  // Whether a receiver could still take bytes from the pool as good.
   absl::flat_hash_map<AskId, Service> services_;
   absl::flat_hash_map<ServeId, AskId> unanswered_;

@@ -113,7 +113,17 @@ class RequestReader {
   Format format_ = Format::k10;
 };
 
-enum class ReplyKind : uint32_t { kChunk, kDeclined, kPong };
+enum class ReplyKind : uint32_t {
+  kChunk,
+  kDeclined,
+  kPong,
+  kLoading,  // Some of a direct read's bytes must first come from the source's disk.
+};
+
+constexpr auto later_values(ReplyKind /*any*/) {
+  return std::to_array<LaterValue<ReplyKind>>(
+      {{ReplyKind::kLoading, Format::k11, ReplyKind::kPong}});
+}
 
 // Of one size in each format, so that the receiver never reads a value's bytes into anything but
 // their place.

@@ -218,7 +218,9 @@ TEST_F(DiskTier, ABadCopyInOneTierIsNotDisownedWhileTheOtherIsGood) {
 
   rig_.drive(0).damage(value.id);
   rig_.pass(20s);
-  EXPECT_EQ(report().damaged_copies, 2);
+  EXPECT_EQ(report().damaged_copies, 1) << "the memory is not blamed for the disk";
+  EXPECT_EQ(report().disk->errors, 1);
+  EXPECT_NE(rig_.drive(0).row_of(key(1)), nullptr) << "it is written again";
   EXPECT_EQ(report().disowned_copies, 0);
 }
 
@@ -367,6 +369,7 @@ TEST_F(DiskTierOfThree, AnOwnerThatComesBackEmptyIsRepairedFromDisksAndNothingIs
   uint64_t copies = 0;
   for (const size_t host : {0, 1, 2}) {
     copies += report(host).disk->copies;
+    EXPECT_EQ(report(host).disk->hits, 0);
   }
   EXPECT_EQ(copies, 2 * (last_ + 1)) << "with the rig's own value";
   EXPECT_EQ(count_readable(), last_);

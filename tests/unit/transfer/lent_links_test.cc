@@ -17,6 +17,11 @@ class LentLinksTest : public testing::Test {
   using Outcome = protocol::LinkOutcome;
 
   void SetUp() override {
+    borrow_and_ask(Delivery::kToPool);
+    ASSERT_TRUE(source_.eventually([](const auto& state) { return state.leases == 1; }));
+  }
+
+  void borrow_and_ask(Delivery delivery) {
     std::vector<SpareLink> spares;
     for (const Time deadline = Clock::now() + 60s; spares.empty(); std::this_thread::yield()) {
       ASSERT_LT(Clock::now(), deadline);
@@ -25,10 +30,10 @@ class LentLinksTest : public testing::Test {
     }
     link_ = spares[0].link;
     socket_ = Fd(dup(transport_.socket_of(link_.loan)));
-    const Route route{source_.peer().incarnation, value_.key, value_.id, value_.size};
+    Route route{source_.peer().incarnation, value_.key, value_.id, value_.size};
+    route.delivery = delivery;
     transport_.ask(link_.loan, {{route, 0, value_.size}});
     transport_.flush();
-    ASSERT_TRUE(source_.eventually([](const auto& state) { return state.leases == 1; }));
   }
 
   void TearDown() override {
@@ -98,6 +103,28 @@ TEST_F(LentLinksTest, PullsDoNotWaitForAWorkerAndItsLinkCanBeCutOff) {
   give_back(Outcome::kBroken);
   pollfd end{socket_.get(), POLLRDHUP, 0};
   EXPECT_EQ(poll(&end, 1, 60'000), 1);
+}
+
+class LentLinksToADisk : public LentLinksTest {
+ protected:
+  void SetUp() override {
+    transport_.set_format(Format::k11);
+    source_.delay(value_);
+    borrow_and_ask(Delivery::kDirect);
+  }
+};
+
+TEST_F(LentLinksToADisk, TellTheWorkerThatItsBytesAreBeingLoaded) {
+  ReplyStream replies(link_.reply_key);
+  ASSERT_TRUE(replies.seek(link_.replies));
+  for (pollfd input{socket_.get(), POLLIN, 0}; !replies.is_source_loading();) {
+    ASSERT_EQ(poll(&input, 1, 60'000), 1);
+    ReplyStream::Room room = replies.room(worker_);
+    const ssize_t count = readv(socket_.get(), room.parts().data(), 1);
+    ASSERT_TRUE(count > 0 && replies.received(room, count, worker_));
+  }
+  give_back(Outcome::kUnfinished, replies.position());
+  source_.answer_late_asks(value_);
 }
 
 TEST(EncryptedLinks, AreNotLent) {

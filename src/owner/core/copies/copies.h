@@ -97,7 +97,9 @@ class Copies : private BlockUsage {
   void note_use_on_disk(WriteId value);
   void follow(protocol::QuotaPlan plan);
   Age age_of(const Copy& copy);  // Of a saved one.
-  // Those that were saved or read since the last call.
+  // Does nothing unless it is only in memory. Each save and each read makes an offer.
+  void offer_to_disk(const Copy& copy, DiskCandidate::Occasion occasion);
+  // Those that were offered since the last call.
   std::vector<DiskCandidate> take_disk_candidates() { return std::exchange(disk_candidates_, {}); }
 
   // Frees what nobody needs any more.
@@ -123,7 +125,6 @@ class Copies : private BlockUsage {
   void make_room_from_cleared(uint64_t bytes);
   void save(Copy& copy, const protocol::Record& record);
   void save_again(Copy& copy, const DiskCopy& source);
-  void offer_to_disk(const Copy& copy, DiskCandidate::Occasion occasion);
   bool is_current(Epoch grant, const Digest& key) const;
   bool has_lease_since(const Digest& key, Time since) const;
   void write_row(const Copy& copy);

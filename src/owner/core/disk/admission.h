@@ -7,7 +7,7 @@ namespace poolkv::owner {
 
 // A saved copy that the disk lacks.
 struct DiskCandidate {
-  enum class Occasion : uint8_t { kNewKey, kReused, kPinned };
+  enum class Occasion : uint8_t { kNewKey, kReused, kPinned, kRepaired };
 
   protocol::Value value;
   protocol::ChainPosition position;

@@ -84,6 +84,7 @@ void Loader::on_read(const Load& load, DiskCopy& source, DiskResult result) {
     return;
   }
   if (load.is_hit) {
+    copies_.disk().touch(source.row.value.id);
     ++context_.counters.disk->hits;
     context_.counters.disk->hit_bytes += source.row.value.size;
   }

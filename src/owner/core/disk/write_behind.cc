@@ -4,7 +4,14 @@ namespace poolkv::owner {
 
 void WriteBehind::offer(const DiskCandidate& candidate) {
   const protocol::Value& value = candidate.value;
-  if (in_line_.contains(value.id) || !copies_.is_only_in_memory(value.id)) {
+  if (!copies_.is_only_in_memory(value.id)) {
+    return;
+  }
+  if (candidate.occasion == DiskCandidate::Occasion::kRepaired && may_write()) {
+    repaired_.push_back(copies_.find(value.id));
+    return;
+  }
+  if (in_line_.contains(value.id)) {
     return;
   }
   const double backlog = static_cast<double>(bytes_in_line_ * kPoolPerDiskBacklog) /
@@ -13,12 +20,6 @@ void WriteBehind::offer(const DiskCandidate& candidate) {
     queue(value);
   } else if (candidate.occasion == DiskCandidate::Occasion::kNewKey) {
     context_.counters.disk->skipped_bytes += value.size;
-  }
-}
-
-void WriteBehind::add_repaired(const Hold& copy) {
-  if (may_write() && !copy->pinned) {
-    repaired_.push_back(copy);
   }
 }
 

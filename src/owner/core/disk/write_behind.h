@@ -25,11 +25,9 @@ class WriteBehind {
 
   DiskAdmission& admission() { return admission_; }
 
-  // Queues it if it is worth writing.
+  // Queues it if it is worth writing. A repaired copy's eviction would end a value that may be safe
+  // on another disk. So that is written first, whatever the limit, and stays in memory until then.
   void offer(const DiskCandidate& candidate);
-  // Its eviction would end a value that may be safe on another disk. So it is written first,
-  // whatever the limit, and stays in memory until then.
-  void add_repaired(const Hold& copy);
   // Before a stop: from now on every saved copy is written, pins first, whatever the limit.
   void write_out();
   void poll();

@@ -18,8 +18,7 @@ void LostCopyReports::disown(const protocol::Value& value) {
 
 void LostCopyReports::on_damaged(DiskCopy& copy) {
   if (copy.stage != DiskStage::kEnded) {
-    ++context_.counters.damaged_copies;
-    context_.host.on_bad_copy(copy.row.value, BadCopy::kDamaged);
+    context_.host.on_bad_copy(copy.row.value, BadCopy::kDamagedOnDisk);
     give_up(copy);
   }
 }
@@ -31,6 +30,9 @@ void LostCopyReports::give_up(DiskCopy& copy) {
     disown(value);
   }
   copies_.disk().withdraw(value.id);
+  if (const Hold twin = copies_.find(value.id)) {
+    copies_.offer_to_disk(*twin, DiskCandidate::Occasion::kRepaired);
+  }
 }
 
 void LostCopyReports::on_record(const protocol::Record& record) {

@@ -37,7 +37,8 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done, const OnlyFrom
     return;
   }
   if (!copy->ended && loader_.is_source_of(copy->value.id)) {
-    loader_.load(copy->value.id, context_.self, Loader::Purpose::kHit,
+    loader_.load(copy->value.id, context_.self,
+                 is_for_a_read(urgency) ? Loader::Purpose::kHit : Loader::Purpose::kUpkeep,
                  [this, slot = copy->slot] { turn_to_peers(slot); });
   } else {
     turn_to_peers(copy->slot);

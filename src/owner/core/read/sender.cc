@@ -17,10 +17,8 @@ void Sender::on_asked(transfer::ServeId id, const transfer::Route& route) {
     respond(id, route);
     return;
   }
-  if (*route.delivery != transfer::Delivery::kToPool) {
-    copies_.note_use_on_disk(route.value);  // Any other may be a repair's.
-  }
-  loader_.load(route.value, route.reader, Loader::Purpose::kHit,
+  loader_.load(route.value, route.reader,
+               *route.is_for_a_holder ? Loader::Purpose::kUpkeep : Loader::Purpose::kHit,
                [this, id, route] { respond(id, route); });
 }
 

@@ -155,7 +155,7 @@ void Repairs::adopt(const Hold& copy, Incarnation replaces) {
   writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, replaces},
                  [this, copy](protocol::WriteOutcome /*outcome*/) {
                    finish(*copy);
-                   write_behind_.add_repaired(copy);
+                   copies_.offer_to_disk(*copy, DiskCandidate::Occasion::kRepaired);
                  });
 }
 

@@ -14,7 +14,8 @@ class Repairs {
  public:
   Repairs(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
           Fetcher& fetcher, ShardWrites& writes, Replicas& replicas, Revalidator& revalidator,
-          const LostCopyReports& lost_copy_reports, Scrubber& scrubber, WriteBehind& write_behind)
+          const LostCopyReports& lost_copy_reports, Scrubber& scrubber,
+          const WriteBehind& write_behind)
       : context_(context),
         links_(links),
         fleet_(fleet),
@@ -60,7 +61,7 @@ class Repairs {
   Revalidator& revalidator_;
   const LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
-  WriteBehind& write_behind_;
+  const WriteBehind& write_behind_;
   std::deque<Order> orders_;
   std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.
   uint64_t fetching_bytes_ = 0;
