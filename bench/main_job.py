@@ -153,6 +153,7 @@ def describe_load(step: Report) -> str:
         f"x{step['load']:g} {served.format(**rates)}, round {waits(step['calm']['lookup_us'])}ms"
         f" {step['p99_over_bare']['lookup']:.1f}x bare, cores {cores['masters']:.1f}"
         f" ({busiest} {share:.2f}) owners {cores['owners']:.1f} stolen {cores['stolen']:.1f}"
+        f" own lateness {waits(step['calm']['own_lateness_us'])}"
     )
 
 
@@ -169,6 +170,7 @@ def describe_control(report: Report) -> str:
     if after := report.get("after_fault"):
         line = "refused {refused_lookups} lookups and {refused_writes} writes".format(**after)
         line += f", leases lost {after['leases_lost']}, repairs {report['repairs']}"
+        line += f", own lateness {waits(after['own_lateness_us'])}"
         lines.append(f"fault: round {waits(after['lookup_us'])}ms, {line}")
     if reclaimed := report.get("reclaimed"):
         lines.append("reclaimed {copies} in {seconds:.1f}s".format(**reclaimed))

@@ -311,7 +311,7 @@ class ControlCommand final : public Command {
     }
     local::Cluster none;
     NodeFaults faults(masters_ ? masters_->cluster() : none, local::Lifetime::kWithCaller);
-    begin_fault();
+    // First, since a master that is busy with the burst may not say in time how much it leads.
     if (fault_ != "none") {
       const auto what = std::ranges::find(kMishapNames, fault_) - std::begin(kMishapNames);
       const auto hit = faults.inflict({.what = Mishap(what), .role = Role::kMasterLeader});
@@ -322,6 +322,7 @@ class ControlCommand final : public Command {
         masters_->note_killed(hit->name);
       }
     }
+    begin_fault();
     sleep_until(fault_began_ + span);
     faults.end();
     return {};

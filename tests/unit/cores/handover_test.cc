@@ -91,8 +91,8 @@ TEST_F(LeaseHandoverTest, AnyFurtherEpochEndsTheEarlierLease) {
   EXPECT_EQ(shown_deadline_, Time{});
 }
 
-TEST_F(LeaseHandoverTest, NoLeaseIsKeptAfterAnElection) {
-  pass(425ms);
+TEST_F(LeaseHandoverTest, NoLeaseIsKeptFromALeaderThatIsGone) {
+  links_.on_link_down(LinkId{1});
   lead(2);
   EXPECT_FALSE(leader_waits_);
 }

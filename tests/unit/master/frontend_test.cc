@@ -46,13 +46,15 @@ class LoadShedderTest : public testing::Test {
   Time now_{1s};
 };
 
-TEST_F(LoadShedderTest, SavesLoseTheShareThatReadsDo) {
-  EXPECT_EQ(saves_after_laps_of(200ms), kAll);
+TEST_F(LoadShedderTest, HalfOfTheSavesGoFirstAndTheRestAsReadsDo) {
+  EXPECT_EQ(saves_after_laps_of(40ms), kAll);
+  EXPECT_EQ(saves_after_laps_of(150ms), 75);
+  EXPECT_EQ(saves_after_laps_of(200ms), 50);
   for (const Duration work : {500ms, 1000ms}) {
     const std::vector<int> served = lap(work);
     lap(work);
-    EXPECT_EQ(shedder_.admitted_saves(), std::reduce(served.begin(), served.end()) / 10);
-    EXPECT_NEAR(shedder_.admitted_saves(), 100.0 * LoadShedder::kLongestLap / work, 2);
+    EXPECT_EQ(shedder_.admitted_saves(), std::reduce(served.begin(), served.end()) / 20);
+    EXPECT_NEAR(shedder_.admitted_saves(), 50.0 * LoadShedder::kLongestLap / work, 2);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "master/core/frontend/load_shedder.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/bytes.h"
@@ -9,8 +10,12 @@
 namespace poolkv::master {
 namespace {
 
+// A longer lap finds more in each socket and answers it with one frame, so a thread gets more done
+// as it falls behind. Where that gain has run out, half of the saves go before any read does.
+constexpr Duration kAllSavesUpTo = 100ms;
+constexpr Duration kHalfOfSavesFrom = 200ms;
 // A lap that overruns though its reads have been cut short is full of writes.
-constexpr Duration kAllSavesUpTo = 275ms;
+constexpr Duration kHalfOfSavesUpTo = 275ms;
 constexpr Duration kNoSavesFrom = 400ms;
 
 // Whoever comes first may use this much of a lap. The links have equal shares of the rest.
@@ -25,7 +30,13 @@ constexpr int kReadsThatShowTheirCost = 16;
 
 constexpr int kStallsByChance = 2;  // In one lap.
 
-static_assert(kAllReadsUpTo < LoadShedder::kLongestLap && LoadShedder::kLongestLap < kAllSavesUpTo);
+static_assert(kAllReadsUpTo < LoadShedder::kLongestLap &&
+              LoadShedder::kLongestLap < kHalfOfSavesUpTo);
+
+Percent saves_for(Duration lap) {
+  return std::midpoint(admitted_after(lap, kAllSavesUpTo, kHalfOfSavesFrom),
+                       admitted_after(lap, kHalfOfSavesUpTo, kNoSavesFrom));
+}
 
 }  // namespace
 
@@ -67,11 +78,11 @@ bool LoadShedder::admit_reads(size_t count) {
   return is_admitted;
 }
 
-// Saves lose the share that reads have lost. Any less would let them crowd the reads out, and any
-// more would leave a lasting overload with nothing to find.
+// The other half lose the share that reads have lost. Any more would leave a lasting overload with
+// nothing to find.
 void LoadShedder::end_lap() {
   overrun_ = std::clamp<Duration>(overrun_ + length_ - kLongestLap, 0s, kMostOverrun);
-  const Percent room = admitted_after(length_, kAllSavesUpTo, kNoSavesFrom);
+  const Percent room = saves_for(length_);
   admitted_saves_ = refused_ > 0 ? room * served_ / (served_ + refused_) : room;
   ++lap_;
   length_ = 0s;
@@ -80,7 +91,7 @@ void LoadShedder::end_lap() {
 }
 
 Percent LoadShedder::admitted_saves() const {
-  return std::min(admitted_saves_, admitted_after(length_, kAllSavesUpTo, kNoSavesFrom));
+  return std::min(admitted_saves_, saves_for(length_));
 }
 
 }  // namespace poolkv::master

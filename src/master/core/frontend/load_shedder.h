@@ -11,8 +11,8 @@ namespace poolkv::master {
 
 // Decides what one link thread turns away. Its only queue is its sockets, where a request waits for
 // one *lap*: the time that the thread takes to come back to a link. Renewals wait there too, so
-// laps must stay short. Long ones are cut short by refusing reads, and shed as large a part of the
-// saves. Only the last lap is remembered, so an overload ends with one short one.
+// laps must stay short. Long ones shed saves, and very long ones are cut short by refusing reads.
+// Only the last lap is remembered, so an overload ends with one short one.
 class LoadShedder {
  public:
   // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.

@@ -14,9 +14,6 @@ constexpr Duration kShortestGap = 2ms;
 constexpr Duration kLongestGap = 50ms;
 // A host at the full rate asks each of five masters something about this often.
 constexpr Duration kLongestWaitForRide = 20ms;
-// A handover leaves more than this of a lease. An election leaves less, and has kept overwrites
-// waiting long enough.
-constexpr Duration kLeaseWorthKeeping = 600ms;
 // Workers are shown the new lease before the earlier one runs out, with whatever grants it has.
 constexpr Duration kLastOfEarlierLease = 100ms;
 
@@ -122,8 +119,10 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
       (leading.term == group.term && link == group.link)) {
     return;
   }
-  const bool keeps_lease = leading.term > group.term && !has_news && state_.format >= Format::k11 &&
-                           group.deadline > state_.now + kLeaseWorthKeeping &&
+  // If the last leader is gone, the election has kept overwrites waiting long enough.
+  const bool keeps_lease = group.link != LinkId{} && leading.term > group.term && !has_news &&
+                           state_.format >= Format::k11 &&
+                           group.deadline > state_.now + kLastOfEarlierLease &&
                            !group.earlier_deadline;
   group.term = leading.term;
   witness(leading.group, leading.term);
