@@ -135,27 +135,34 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done,
   return is_new ? &entry->second : nullptr;
 }
 
+// Holders that the leader has not named are as good as those that it has, unless it names a relay to
+// spare them.
 Attempts Fetcher::plan(const Copy& copy) const {
-  Attempts attempts;
-  const auto add = [&](std::span<const Incarnation> owners, bool are_named) {
-    absl::InlinedVector<std::pair<Duration, size_t>, protocol::kMaxReplicas> ranks;
+  const auto is_relay = [&](Incarnation owner) {
+    return owner != Incarnation{} && !protocol::names(copy.holders, owner);
+  };
+  using Rank = std::tuple<bool, Duration, size_t, Incarnation>;
+  absl::InlinedVector<Rank, protocol::kMaxReplicas + 2> ranks;
+  const auto add = [&](std::span<const Incarnation> owners, bool are_spared) {
     for (const Incarnation owner : owners) {
-      ranks.emplace_back(delay_at(fleet_, owner, copy.value.size, copy.value.size), ranks.size());
-    }
-    std::ranges::sort(ranks);
-    for (const auto& [delay, place] : ranks) {
-      const Incarnation owner = owners[place];
-      const protocol::Member* member = fleet_.find(owner);
-      if (member != nullptr && owner != context_.self &&
-          !(are_named && member->state == protocol::OwnerState::kSilent)) {
-        attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner),
-                     fleet_.backlogs().delay(owner, copy.value.size, copy.value.size),
-                     zone_of(member->identity));
-      }
+      const Duration delay = delay_at(fleet_, owner, copy.value.size, copy.value.size);
+      ranks.emplace_back(are_spared, delay, ranks.size(), owner);
     }
   };
-  add(copy.sources, /*are_named=*/true);
-  add(protocol::named(copy.holders), /*are_named=*/false);
+  add(copy.sources, /*are_spared=*/false);
+  add(protocol::named(copy.holders), std::ranges::any_of(copy.sources, is_relay));
+  std::ranges::sort(ranks);
+
+  Attempts attempts;
+  for (const auto& [is_spared, delay, place, owner] : ranks) {
+    const protocol::Member* member = fleet_.find(owner);
+    const bool is_named = place < copy.sources.size();
+    if (member != nullptr && owner != context_.self && (fleet_.is_present(owner) || !is_named)) {
+      attempts.add({owner, member->identity.address}, is_relay(owner),
+                   fleet_.backlogs().delay(owner, copy.value.size, copy.value.size),
+                   zone_of(member->identity));
+    }
+  }
   return attempts;
 }
 
