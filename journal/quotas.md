@@ -13,8 +13,9 @@ The options that lost were judged on paper, and not built.
 | Eviction | The namespace furthest over its quota, then those with none, then those within theirs. | Only "over goes first", which protects nobody from a flood that has no quota. |
 | The credit for saves | One for each namespace with a quota. | Turns within one line, which need new rules for shedding. |
 
-A leader that lacks some shards scales its sum up. In the simulator, with six pins on three shards, that let pins pass
-their quota, so it checks the bound only where each master has every shard.
+A leader that lacks some shards, or is out of step in them, asks their leaders ten times a second. It used to scale up the sum of its own. That needed no message, but in the
+simulator it let a tenant pin eight times its quota, in the shard that was not counted. Those pins then pushed out another tenant's protected values, in 4 seeds of 1,500. We had taken
+that for a fault of eviction. Chains that keep to few shards would have made the estimate worse. The simulator now checks the pins' bound in every fleet.
 
 ## Wrong guesses
 

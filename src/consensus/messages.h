@@ -152,11 +152,19 @@ struct ChunkTaken {
   uint32_t number = 0;
 };
 
+// ---- Between the masters' applications.
+
+struct Note {
+  static constexpr Format kSince = Format::k11;
+
+  Bytes bytes;
+};
+
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
                ChunkTaken, LossCheck, LogReport, Descent, Lagging, Backing, Bequest, Stranded,
-               StrandedElsewhere>
+               StrandedElsewhere, Note>
       body;
 };
 

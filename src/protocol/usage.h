@@ -26,6 +26,14 @@ inline void operator+=(NamespaceUsage& sum, const NamespaceUsage& part) {
   sum.pinned_bytes += part.pinned_bytes;
 }
 
+// Both are by namespace.
+inline void add_usage(std::vector<NamespaceUsage>& sums, std::span<const NamespaceUsage> parts) {
+  sums.resize(std::max(sums.size(), parts.size()));
+  for (size_t id = 0; id < parts.size(); ++id) {
+    sums[id] += parts[id];
+  }
+}
+
 // On one owner, from the start of its incarnation.
 struct NamespaceReads {
   NamespaceId space{};

@@ -400,4 +400,8 @@ void MasterProcess::close(GroupId group) {
   master_->close(group);
 }
 
+void MasterProcess::on_note(MasterId from, ByteSpan note, Time now) {
+  master_->on_note(from, note, now);
+}
+
 }  // namespace poolkv::sim

@@ -80,6 +80,7 @@ class MasterProcess : public Process,
   std::optional<MasterId> disk_at_address_of(MasterId master) const override;
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
+  void on_note(MasterId from, ByteSpan note, Time now) override;
 
   Cluster& cluster_;
   MasterId id_{};

@@ -53,8 +53,7 @@ const World& Simulation::run_with_quotas() {
     flood_for(2s, calm);
     await([this] { return what_is_unhealed(); });
   }
-  world_.require(pinned_bytes() > kFloodsPinQuota / 2 || is_usage_estimated(),
-                 "pins were refused within their quota");
+  world_.require(pinned_bytes() > kFloodsPinQuota / 2, "pins were refused within their quota");
   world_.require(world_.tally.evictions > 0, "the flood has not filled the pools");
 
   oracle_.for_each_record(
@@ -91,17 +90,11 @@ void Simulation::flood_for(Duration span, const std::set<Digest>& spared) {
     size_t left = 0;
     oracle_.for_each_record([&](const auto& record) { left += spared.count(record.value.key); });
     world_.require(left == spared.size(), "a flood has evicted a value that its quota protects");
-    world_.require(pinned_bytes() <= kFloodsPinQuota || is_usage_estimated(),
-                   "pins have gone beyond their quota");
+    world_.require(pinned_bytes() <= kFloodsPinQuota, "pins have gone beyond their quota");
     if (!world_.failure().empty()) {
       throw World::Failed{&world_};
     }
   }
-}
-
-// The root's leader then lacks some shards, and an estimate from a handful of values says little.
-bool Simulation::is_usage_estimated() const {
-  return protocol::voters_of_a_shard(settings_, cluster_.founders) < cluster_.founders;
 }
 
 uint64_t Simulation::pinned_bytes() const {

@@ -97,7 +97,6 @@ class Simulation {
   // quotas.cc
   void set_quotas(const std::string& name, const protocol::QuotaChange& change);
   void flood_for(Duration span, const std::set<Digest>& spared);
-  bool is_usage_estimated() const;
   uint64_t pinned_bytes() const;
 
   // upgrade.cc

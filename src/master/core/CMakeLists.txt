@@ -27,6 +27,7 @@ add_library(poolkv_master_core STATIC
   quotas/pin_ledger.cc
   quotas/quota_keeper.cc
   quotas/usage_counter.cc
+  quotas/usage_reporter.cc
   retention/retention_solver.cc
   retention/retention_planner.cc
   retention/reuse_evidence.cc

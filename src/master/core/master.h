@@ -7,6 +7,7 @@
 #include "master/core/frontend/frontend.h"
 #include "master/core/membership/root.h"
 #include "master/core/quotas/usage_counter.h"
+#include "master/core/quotas/usage_reporter.h"
 #include "master/core/shard.h"
 
 namespace poolkv::master {
@@ -63,6 +64,7 @@ class Master : public consensus::Application {
 
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
+  void on_note(MasterId from, ByteSpan note, Time now) override;
 
  private:
   using Unanswered = std::pair<LinkId, protocol::CheckIn>;
@@ -103,6 +105,7 @@ class Master : public consensus::Application {
   std::vector<MasterId> excused_;
   std::string ignored_order_;
   UsageCounter usage_counter_;
+  UsageReporter usage_reporter_{shards_, context_.groups};
   Ticker shard_ticks_{20ms};
   Ticker reach_reports_{100ms};
   Time last_round_;

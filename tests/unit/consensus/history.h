@@ -70,6 +70,7 @@ class Lists final : public Application {
   ListMachine& at(GroupId group) { return machines_.at(group); }
 
   StateMachine& open(GroupId group) override;
+  void on_note(MasterId /*from*/, ByteSpan /*note*/, Time /*now*/) override {}
   void close(GroupId group) override { machines_.erase(group); }
 
  private:

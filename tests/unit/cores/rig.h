@@ -115,6 +115,8 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
   Format format() const override { return kNewestFormat; }
+  void send_note(MasterId /*to*/, Bytes /*note*/) override {}
+  void broadcast_note(Bytes /*note*/) override {}
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t callers, bool /*keeps_them_waiting*/) override { reach_ = callers; }

@@ -3,21 +3,30 @@
 #include <map>
 
 #include "master/core/quotas/fleet_usage.h"
+#include "master/core/quotas/usage_notes.h"
 #include "master/core/shard.h"
 
 namespace poolkv::master {
 
-// Counts the fleet's usage in this master's own replicas, so it needs no message, and no failure of
-// an owner changes it. Keys are spread evenly, so those stand for any shards that it lacks.
+// Counts the fleet's usage in this master's own replicas, and asks the leaders of any shards that
+// it lacks. So no failure of an owner changes the count.
 class UsageCounter {
  public:
   bool is_counting() const { return asked_.has_value(); }
   // Asks the writers for a count, or returns the one that they have made. It never waits for them.
   std::optional<FleetUsage> step(const std::map<GroupId, Shard&>& shards, const Context& context,
                                  Time now);
+  void on_answer(const ShardsUsage& answer);
 
  private:
-  std::optional<FleetUsage> asked_;
+  using AsOf = std::map<GroupId, Time>;
+
+  AsOf ask(const std::map<GroupId, Shard&>& shards, const Context& context, Time now);
+  void take(GroupId shard, FleetUsage count);
+
+  std::optional<AsOf> asked_;             // Of the replicas here.
+  std::map<GroupId, FleetUsage> latest_;  // Of each of the fleet's shards.
+  Ticker questions_{100ms};
 };
 
 }  // namespace poolkv::master

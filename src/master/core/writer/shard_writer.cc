@@ -299,10 +299,7 @@ void ShardWriter::make_report() {
 
 void ShardWriter::add_counted_usage(std::vector<protocol::NamespaceUsage>& sums) const {
   const std::lock_guard lock(report_mutex_);
-  sums.resize(std::max(sums.size(), counted_usage_.size()));
-  for (size_t id = 0; id < counted_usage_.size(); ++id) {
-    sums[id] += counted_usage_[id];
-  }
+  protocol::add_usage(sums, counted_usage_);
 }
 
 std::shared_ptr<const ShardReport> ShardWriter::report() const {

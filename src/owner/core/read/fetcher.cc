@@ -135,8 +135,8 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done,
   return is_new ? &entry->second : nullptr;
 }
 
-// Holders that the leader has not named are as good as those that it has, unless it names a relay to
-// spare them.
+// Holders that the leader has not named are as good as those that it has, unless it names a relay
+// to spare them.
 Attempts Fetcher::plan(const Copy& copy) const {
   const auto is_relay = [&](Incarnation owner) {
     return owner != Incarnation{} && !protocol::names(copy.holders, owner);

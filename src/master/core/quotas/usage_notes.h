@@ -1,0 +1,31 @@
+// How the root's leader learns of the usage in the shards of which it has no replica.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "protocol/usage.h"
+
+namespace poolkv::master {
+
+// To every master. It is repeated, so any may be lost.
+struct AskUsage {
+  Time asked;
+  std::vector<GroupId> shards;
+};
+
+// For those that the sender led when it was asked.
+struct ShardsUsage {
+  struct OfShard {
+    GroupId shard{};
+    std::vector<protocol::NamespaceUsage> by_namespace;
+  };
+
+  Time asked;
+  std::vector<OfShard> shards;
+};
+
+using UsageNote = std::variant<AskUsage, ShardsUsage>;
+
+}  // namespace poolkv::master
