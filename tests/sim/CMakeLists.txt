@@ -64,8 +64,6 @@ else()
   add_test(NAME sim_upgrade COMMAND poolkv-sim --upgrade --seeds 200)
   add_test(NAME sim_quotas COMMAND poolkv-sim --quotas --kept-pools --seeds 60)
   add_test(NAME sim_zones COMMAND poolkv-sim --zones --seeds 30)
-  # Three copies in two zones, so that a leader names both of the zone that is lost.
-  add_test(NAME sim_zones_three_copies COMMAND poolkv-sim --zones --seed 10000153 --seeds 1)
   add_test(NAME sim_zones_upgrade COMMAND poolkv-sim --zones --upgrade --seeds 10)
   add_test(NAME sim_overload COMMAND poolkv-sim --overload --seeds 40)
   add_test(NAME sim_backups COMMAND poolkv-sim --backups --seeds 200)

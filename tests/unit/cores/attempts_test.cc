@@ -29,6 +29,20 @@ std::string course_of(std::initializer_list<uint32_t> sources, uint32_t refuser 
   return course;
 }
 
+// With three copies in two zones, a leader may name both of the zone that is lost.
+TEST(RankSources, AnUnnamedHolderGoesBeforeSuspectsUnlessARelayIsToSpareIt) {
+  constexpr Incarnation kWell{3};
+  const protocol::Holders holders{Incarnation{1}, Incarnation{2}, kWell};
+  const protocol::Sources two_holders{Incarnation{2}, Incarnation{1}};
+  const protocol::Sources with_a_relay{Incarnation{9}, Incarnation{1}};
+  const auto all_well = [](Incarnation) { return Duration{}; };
+  const auto one_well = [&](Incarnation owner) -> Duration { return owner == kWell ? 0ms : 2ms; };
+
+  EXPECT_EQ(rank_sources(two_holders, holders, all_well).front().owner, two_holders.front());
+  EXPECT_EQ(rank_sources(two_holders, holders, one_well).front().owner, kWell);
+  EXPECT_EQ(rank_sources(with_a_relay, holders, one_well).front().owner, with_a_relay.front());
+}
+
 TEST(AttemptsTest, ASourceThatWasPassedOverGetsALastChance) {
   EXPECT_EQ(course_of({2, 1, 1, 2}), "2:2 1:8 2:32 1:400 2:1000 ");
 }

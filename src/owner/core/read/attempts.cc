@@ -13,6 +13,25 @@ constexpr Duration kLeastPatience = 25ms;
 
 }  // namespace
 
+RankedSources rank_sources(const protocol::Sources& named, const protocol::Holders& holders,
+                           absl::FunctionRef<Duration(Incarnation)> delay_of) {
+  RankedSources sources;
+  bool spares_holders = false;
+  for (const Incarnation owner : named) {
+    if (owner != Incarnation{}) {
+      sources.push_back({owner, /*is_named=*/true});
+      spares_holders |= !protocol::names(holders, owner);
+    }
+  }
+  for (const Incarnation owner : protocol::named(holders)) {
+    sources.push_back({owner});
+  }
+  std::ranges::stable_sort(sources, {}, [&](const RankedSource& source) {
+    return std::pair(spares_holders && !source.is_named, delay_of(source.owner));
+  });
+  return sources;
+}
+
 void Attempts::add(transfer::Peer source, bool is_relay, Duration delay, protocol::ZoneId zone) {
   const auto is_same = [&](const Source& known) {
     return known.peer.incarnation == source.incarnation;

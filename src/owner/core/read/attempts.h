@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <array>
 #include <optional>
@@ -26,6 +29,17 @@ constexpr Duration wait_for_a_source(size_t silences, Duration delay) {
 
 // It may only have been waiting for a core. If not, the leaders name it last before this is over.
 inline constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
+
+struct RankedSource {
+  Incarnation owner{};
+  bool is_named = false;  // By the leader. A holder that is named is listed twice.
+};
+using RankedSources = absl::InlinedVector<RankedSource, protocol::kMaxReplicas + 2>;
+
+// By their delays. Holders that the leader has not named are as good as those that it has, unless
+// it names a relay to spare them.
+RankedSources rank_sources(const protocol::Sources& named, const protocol::Holders& holders,
+                           absl::FunctionRef<Duration(Incarnation)> delay_of);
 
 // Whom one fetch asks, and how long it waits for each. It goes back and forth between the first two
 // sources, waiting longer each time, and turns to a third only when one of them is out. See

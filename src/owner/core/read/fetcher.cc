@@ -1,7 +1,5 @@
 #include "owner/core/read/fetcher.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "owner/core/read/source_delay.h"
 
 namespace poolkv::owner {
@@ -135,30 +133,15 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done,
   return is_new ? &entry->second : nullptr;
 }
 
-// Holders that the leader has not named are as good as those that it has, unless it names a relay
-// to spare them.
 Attempts Fetcher::plan(const Copy& copy) const {
-  const auto is_relay = [&](Incarnation owner) {
-    return owner != Incarnation{} && !protocol::names(copy.holders, owner);
+  const auto delay_of = [&](Incarnation owner) {
+    return delay_at(fleet_, owner, copy.value.size, copy.value.size);
   };
-  using Rank = std::tuple<bool, Duration, size_t, Incarnation>;
-  absl::InlinedVector<Rank, protocol::kMaxReplicas + 2> ranks;
-  const auto add = [&](std::span<const Incarnation> owners, bool are_spared) {
-    for (const Incarnation owner : owners) {
-      const Duration delay = delay_at(fleet_, owner, copy.value.size, copy.value.size);
-      ranks.emplace_back(are_spared, delay, ranks.size(), owner);
-    }
-  };
-  add(copy.sources, /*are_spared=*/false);
-  add(protocol::named(copy.holders), std::ranges::any_of(copy.sources, is_relay));
-  std::ranges::sort(ranks);
-
   Attempts attempts;
-  for (const auto& [is_spared, delay, place, owner] : ranks) {
+  for (const auto& [owner, is_named] : rank_sources(copy.sources, copy.holders, delay_of)) {
     const protocol::Member* member = fleet_.find(owner);
-    const bool is_named = place < copy.sources.size();
     if (member != nullptr && owner != context_.self && (fleet_.is_present(owner) || !is_named)) {
-      attempts.add({owner, member->identity.address}, is_relay(owner),
+      attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner),
                    fleet_.backlogs().delay(owner, copy.value.size, copy.value.size),
                    zone_of(member->identity));
     }
