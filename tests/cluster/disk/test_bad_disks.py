@@ -118,6 +118,16 @@ def test_puts_and_hits_go_on_and_a_mended_disk_is_used_again(
     wait_until(writes_again, "the disk is written again")
 
 
+def test_the_scrub_finds_damaged_files_and_repair_replaces_their_copies(fleet: Cluster) -> None:
+    fill_disks(fleet, BEYOND_MEMORY)
+    with (fleet.owners[0].disk / "poolkv.values").open("r+b") as values:
+        values.write(b"damaged!" * (96 * MIB // 8))
+    await_warning(fleet, "wrong bytes: o0")
+    assert count_readable(fleet, 0, BEYOND_MEMORY) == len(BEYOND_MEMORY)
+    assert metric(fleet.owners[0], "damaged_copies_total") == 0, "it blames the memory"
+    fleet.tool("wait")
+
+
 def test_an_owner_outlives_its_disks_process(fleet: Cluster) -> None:
     fill_disks(fleet, BEYOND_MEMORY)
     pid = fleet.owners[0].pid
