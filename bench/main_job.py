@@ -45,14 +45,14 @@ REPLAYS |= {
 }
 # The pools hold all of these, so with disks too every hit is from memory.
 IN_MEMORY = {
-    "agents-in-memory": (AGENTS, "--block-size 256KiB --pool 1GiB --requests 1200 --load 30"),
+    "agents-in-memory": (AGENTS, "--block-size 128KiB --pool 512MiB --requests 1200 --load 30"),
     "conversations-in-memory": (
         CONVERSATIONS,
-        "--block-size 64KiB --pool 1GiB --requests 2400 --load 70",
+        "--block-size 32KiB --pool 512MiB --requests 2400 --load 70",
     ),
 }
 REPLAYS |= IN_MEMORY | {
-    f"disk-{name}": (trace, f"--disk 8GiB {flags}") for name, (trace, flags) in IN_MEMORY.items()
+    f"disk-{name}": (trace, f"--disk 4GiB {flags}") for name, (trace, flags) in IN_MEMORY.items()
 }
 WRONG_ANSWERS = 3  # The benchmark's exit status.
 
