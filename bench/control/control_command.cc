@@ -38,6 +38,8 @@ class ControlCommand final : public Command {
     flags.add("--through-pool", &through_pool_,
               "The part of the restores that ask for grants, as for views and hot values");
     flags.add("--plain-keys", &plain_keys_, "Use the blocks' names as keys, and not `chain_keys`");
+    flags.add("--one-tag", &one_tag_,
+              "The part of the keys that have one tag, as after a prompt that all share");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
@@ -99,8 +101,8 @@ class ControlCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--owners must be at least 8, and twice those that restart or are lost"};
     }
-    if (!(through_pool_ >= 0 && through_pool_ <= 1)) {
-      return Error{ErrorCode::kInvalidArgument, "--through-pool must be from 0 to 1"};
+    if (!(through_pool_ >= 0 && through_pool_ <= 1 && one_tag_ >= 0 && one_tag_ <= 1)) {
+      return Error{ErrorCode::kInvalidArgument, "--through-pool and --one-tag must be from 0 to 1"};
     }
     if (!(share_ > 0 && share_ <= 1)) {
       return Error{ErrorCode::kInvalidArgument, "--share must be above 0, and at most 1"};
@@ -143,7 +145,8 @@ class ControlCommand final : public Command {
           .owners = part(owners_),
           .keys = part(keys_),
           .loads = loads_,
-          .mix = RequestMix({mean_chains_, share_, through_pool_, plain_keys_}, part(keys_)),
+          .mix =
+              RequestMix({mean_chains_, share_, through_pool_, plain_keys_, one_tag_}, part(keys_)),
           .restarting = part(restarting_),
           .keep_pools = keep_pools_,
           .lost = part(lost_),
@@ -386,6 +389,7 @@ class ControlCommand final : public Command {
   // Gains nothing. Off, since a chain then asks every master. Turn it on to measure programs that
   // do not call `chain_keys`. See journal/tags.md.
   bool plain_keys_ = false;
+  double one_tag_ = 0;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);

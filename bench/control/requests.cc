@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/scramble.h"
 #include "base/system.h"
 #include "base/tags.h"
 
@@ -81,8 +82,12 @@ Digest RequestMix::digest_after(std::span<const NumberedKey> chain, uint64_t num
   if (options_.plain_keys) {
     return digest_of(as_key(name), fleet.secret);
   }
-  const size_t index = tag_index(chain.size());
-  const Name tag{salt_, index < chain.size() ? chain[index].number : number};
+  const auto number_at = [&](size_t index) {
+    return index < chain.size() ? chain[index].number : number;
+  };
+  const bool has_common_tag =
+      static_cast<double>(scramble(number_at(0)) >> 11) * 0x1p-53 < options_.one_tag;
+  const Name tag = has_common_tag ? Name{} : Name{salt_, number_at(tag_index(chain.size()))};
   return digest_of(tagged_key(as_key(name), as_key(tag), fleet.secret, fleet.shards), fleet.secret);
 }
 

@@ -36,6 +36,7 @@ class RequestMix {
     double share = 1;                 // Only so many of each request's keys are kept.
     double through_pool = 0;          // The part of the restores that takes grants.
     bool plain_keys = false;
+    double one_tag = 0;  // The part of the conversations whose blocks all have the same tag.
   };
 
   RequestMix(const Options& options, uint64_t live_keys);

@@ -33,7 +33,8 @@ struct Context {
   const MasterId self;
   Crew crew;
   EventFeed events;
-  Signal needs_round;  // Some shard's leader has work that should not wait.
+  std::atomic<size_t> overdrawn_bytes = 0;  // Of all the shards' windows of proposals.
+  Signal needs_round;                       // Some shard's leader has work that should not wait.
 
   void announce(GroupId group, Term term) {
     owners.announce({group, term, recovery.membership_history(group)});

@@ -38,14 +38,16 @@ class Proposals {
     encode(command, format_, entries_.back().bytes);
   }
 
-  // Returns how many entries it has proposed.
-  size_t flush(Time now) {
+  // Returns how many entries it has proposed. A window that has grown to its full size may be
+  // overdrawn by `spare_bytes`.
+  size_t flush(Time now, size_t spare_bytes = 0) {
     const std::lock_guard lock(mutex_);
     if (fittings_.due(now)) {
       fit_window(now);
     }
+    const size_t most = window_bytes_ + (window_bytes_ == largest_window_ ? spare_bytes : 0);
     size_t proposed = 0;
-    while (!entries_.empty() && unapplied_bytes_ < window_bytes_ &&
+    while (!entries_.empty() && unapplied_bytes_ < most &&
            groups_.propose(group_, entries_.front().bytes)) {
       unapplied_bytes_ += entries_.front().bytes.size();
       entries_.pop_front();
@@ -58,6 +60,9 @@ class Proposals {
     return proposed;
   }
 
+  size_t overdrawn_bytes() const {
+    return std::max(unapplied_bytes_.load(), largest_window_) - largest_window_;
+  }
   bool is_overloaded() const { return is_overloaded_; }
   bool empty() const {
     const std::lock_guard lock(mutex_);

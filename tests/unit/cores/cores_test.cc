@@ -296,7 +296,7 @@ TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
 }
 
 TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
-  const auto entries_under_way = [](bool has_lease) {
+  const auto entries_under_way = [](bool has_lease, size_t spare_bytes = 0) {
     Rig rig;
     rig.set_sure(has_lease);
     master::Proposals<Digest> proposals(rig.groups(), GroupId{1}, kNewestFormat);
@@ -305,12 +305,14 @@ TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
     }
     size_t entries = 0;
     for (Duration passed{}; passed < 1s; passed += 10ms) {
-      entries += proposals.flush(rig.now() + passed);
+      entries += proposals.flush(rig.now() + passed, spare_bytes);
     }
     return entries;
   };
   EXPECT_EQ(entries_under_way(true), 8);
   EXPECT_EQ(entries_under_way(false), 2);
+  EXPECT_EQ(entries_under_way(true, 64 * kKiB), 12);
+  EXPECT_EQ(entries_under_way(false, 64 * kKiB), 2);
 }
 
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileTheLogIsBehind) {

@@ -4,6 +4,13 @@
 #include "protocol/timing.h"
 
 namespace poolkv::master {
+namespace {
+
+// Tags can give one shard many times its share of the writes, so all share this beyond their
+// windows.
+constexpr size_t kSpareWindow = 2 * kMiB;
+
+}  // namespace
 
 Tenure::Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>& sure_until,
                Context& context, Time now)
@@ -26,7 +33,11 @@ size_t Tenure::poll(Time now) {
     sure_until_ = sure_until;
   }
   follow_roster(now);
-  return proposals_.flush(now);
+  const size_t by_others = context_.overdrawn_bytes -= overdrawn_bytes_;
+  const size_t proposed = proposals_.flush(now, kSpareWindow - std::min(kSpareWindow, by_others));
+  overdrawn_bytes_ = proposals_.overdrawn_bytes();
+  context_.overdrawn_bytes += overdrawn_bytes_;
+  return proposed;
 }
 
 void Tenure::follow_roster(Time now) {

@@ -11,6 +11,7 @@ class Tenure {
  public:
   Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>& sure_until,
          Context& context, Time now);
+  ~Tenure() { context_.overdrawn_bytes -= overdrawn_bytes_; }
 
   // For any thread.
   Term term() const { return term_; }
@@ -34,6 +35,7 @@ class Tenure {
   const Time first_roster_at_;
   Roster::Rank roster_;  // The latest that is applied or proposed.
   Proposals<ShardCommand> proposals_;
+  size_t overdrawn_bytes_ = 0;  // Its part of the context's.
 };
 
 }  // namespace poolkv::master
