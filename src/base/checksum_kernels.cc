@@ -183,9 +183,23 @@ constexpr ChecksumKernel kKernels[] = {
      with_avx2<checksum_pass<Avx2Line>>, with_avx2<copy_pass<Avx2Line>>},
 };
 
+[[gnu::target("avx")]] void zero_upper_halves() {
+  _mm256_zeroupper();
+}
+
+// ISA-L 2.30 leaves the upper halves of the vector registers in use. Until they are zeroed, an
+// Intel core stalls at each change between our SSE and the C library's AVX, as in every short
+// `memcpy`. See journal/tags.md.
+void tidy_after_isal() {
+  if (__builtin_cpu_supports("avx")) {
+    zero_upper_halves();
+  }
+}
+
 }  // namespace
 #else
 constexpr std::span<const ChecksumKernel> kKernels;
+static void tidy_after_isal() {}
 #endif
 
 std::span<const ChecksumKernel> checksum_kernels() {
@@ -208,6 +222,7 @@ uint32_t portable_crc32c(ByteSpan bytes, uint32_t so_far) {
     const size_t step = std::min<size_t>(bytes.size(), kGiB);
     auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
     state = crc32_iscsi(data, static_cast<int>(step), state);
+    tidy_after_isal();
     bytes = bytes.subspan(step);
   }
   return ~state;
