@@ -39,6 +39,7 @@ class Index {
   // The epoch of the shard's serving lease, or none if that has run out. Reads the clock.
   Epoch serving_epoch(GroupId shard) const;
   void prefetch(GroupId shard) const;
+  void prefetch(const Digest& key) const { __builtin_prefetch(&head_of(key)); }
   // Their first lines are seldom the right ones, but most of the walk of the page tables is shared.
   void prefetch_tables() const;
 

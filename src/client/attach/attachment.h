@@ -57,6 +57,7 @@ class alignas(64) Attachment {
   const pool::Annex& annex() const { return *annex_; }
   pool::ReadHistograms& read_histograms() { return leases_->read_histograms(); }
   void prefetch() const;  // What a hit needs whatever its key.
+  void prefetch(const Digest& key) const { index_->prefetch(key); }
   // A local hit: no lock, no system call and no allocation.
   std::optional<View> hit(const Digest& key);
   std::optional<View> peek(const Digest& key,

@@ -274,6 +274,7 @@ void Reads::probe(uint64_t id, const Read& read, std::vector<uint16_t> items) {
   keys.reserve(items.size());
   for (const uint16_t item : items) {
     keys.push_back(read.request.keys[item]);
+    recent_.prefetch(keys.back());  // For its hint.
   }
   lookups_.probe(std::move(keys), read.request.deadline,
                  [this, id, items = std::move(items)](size_t position, const Answer& answer) {

@@ -23,6 +23,10 @@ class RecentKeys {
   bool is_hot(const Digest& key, Time now) const;
   void note_direct_read(const Digest& key, Time now);
 
+  void prefetch(const Digest& key) const {
+    newer_.prefetch(key);
+    older_.prefetch(key);
+  }
   void keep_hint(const protocol::Record& record, Time now);
   std::optional<Whereabouts> take_hint(const Digest& key, Time now);
 
