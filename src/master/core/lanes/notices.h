@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/mp11/algorithm.hpp>
 #include <vector>
 
 #include "master/core/frontend/link_queue.h"
@@ -20,7 +21,8 @@ class Notices {
   bool empty() const { return heads_.empty() && sessions_.empty(); }
   Urgency urgency() const { return urgency_; }  // The highest of any.
 
-  void add(LinkId link, Format format, const protocol::FromMaster& message, Urgency urgency) {
+  // A protocol::FromMaster, or what is encoded like one.
+  void add(LinkId link, Format format, const auto& message, Urgency urgency) {
     const size_t before = bytes_.size();
     protocol::Batches::encode_for_link(message, format, bytes_);
     heads_.push_back({link, static_cast<uint32_t>(bytes_.size() - before), urgency});
@@ -58,6 +60,22 @@ class Notices {
   Urgency urgency_ = Urgency::kLazy;
 };
 
+// Encoded as a protocol::ShardReply with that body is. To build and walk the two variants costs
+// several times as much, and a leader sends a dozen notices for each value.
+template <class Body>
+struct FlatShardReply {
+  template <class Variant, class Alternative>
+  static constexpr uint8_t kIndex = boost::mp11::mp_find<Variant, Alternative>::value;
+  using Bodies = decltype(protocol::ShardReply::body);
+  static_assert(kIndex<Bodies, Body> < std::variant_size_v<Bodies>);
+
+  uint8_t kind = kIndex<protocol::FromMaster, protocol::ShardReply>;
+  GroupId shard{};
+  Epoch epoch{};
+  uint8_t kind_of_body = kIndex<Bodies, Body>;
+  Body body;
+};
+
 // How a writer reaches one link.
 struct Route {
   Notices* notices = nullptr;
@@ -66,6 +84,16 @@ struct Route {
 
   void send(const protocol::FromMaster& message, Urgency urgency = Urgency::kNow) const {
     notices->add(link, format, message, urgency);
+  }
+  template <class Body>
+  void send(GroupId shard, Epoch epoch, Body body, Urgency urgency) const {
+    if constexpr (codec::first_format<Body>() > kOldestFormat) {
+      send(protocol::ShardReply{shard, epoch, std::move(body)},
+           urgency);  // That checks the format.
+    } else {
+      notices->add(link, format, FlatShardReply<Body>{.shard = shard, .epoch = epoch, .body = body},
+                   urgency);
+    }
   }
 };
 

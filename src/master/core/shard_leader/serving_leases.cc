@@ -8,7 +8,6 @@
 namespace poolkv::master {
 
 using protocol::kServingLease;
-using protocol::ShardReply;
 
 namespace {
 
@@ -116,19 +115,11 @@ protocol::Fill ServingLeases::fill_of(Incarnation owner) const {
   return found != leases_.end() ? found->second.fill : protocol::Fill{};
 }
 
-void ServingLeases::send(Incarnation owner, const Body& body, Urgency urgency) {
-  if (const Lease* lease = find_open(owner)) {
-    lease->route.send(ShardReply{shard_, lease->epoch, body}, urgency);
-  }
-}
-
-bool ServingLeases::revoke(Incarnation owner, const Body& revocation,
-                           const std::optional<Digest>& awaited_by, Urgency urgency) {
+bool ServingLeases::add_debt(Incarnation owner, const std::optional<Digest>& awaited_by) {
   Lease* lease = find_open(owner);
   if (lease == nullptr) {
     return false;
   }
-  lease->route.send(ShardReply{shard_, lease->epoch, revocation}, urgency);
   lease->owed.push_back(
       {lease->is_paused ? std::nullopt : awaited_by, lease->expires, passes_ + 1});
   return !lease->is_paused;

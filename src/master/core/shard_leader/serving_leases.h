@@ -16,7 +16,7 @@ namespace poolkv::master {
 // costs no grant, and sets off no audit that would make an overload worse.
 class ServingLeases {
  public:
-  using Body = decltype(protocol::ShardReply::body);
+  using Body = protocol::Cleared;
 
   explicit ServingLeases(GroupId shard) : shard_(shard) {}
 
@@ -43,12 +43,19 @@ class ServingLeases {
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.
 
   // These do nothing unless the owner has an epoch. The owner audits its copies in the next.
-  void send(Incarnation owner, const Body& body) { send(owner, body, Urgency::kNow); }
-  void send_soon(Incarnation owner, const Body& body) { send(owner, body, Urgency::kSoon); }
-  void send_lazily(Incarnation owner, const Body& body) { send(owner, body, Urgency::kLazy); }
+  void send(Incarnation owner, auto body, Urgency urgency = Urgency::kNow) {
+    if (const Lease* lease = find_open(owner)) {
+      lease->route.send(shard_, lease->epoch, std::move(body), urgency);
+    }
+  }
+  void send_soon(Incarnation owner, auto body) { send(owner, std::move(body), Urgency::kSoon); }
+  void send_lazily(Incarnation owner, auto body) { send(owner, std::move(body), Urgency::kLazy); }
   // True if the owner now owes a confirmation. That will clear the key that awaits it, if any.
-  bool revoke(Incarnation owner, const Body& revocation, const std::optional<Digest>& awaited_by,
-              Urgency urgency);
+  bool revoke(Incarnation owner, const auto& revocation, const std::optional<Digest>& awaited_by,
+              Urgency urgency) {
+    send(owner, revocation, urgency);
+    return add_debt(owner, awaited_by);
+  }
   void confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared);
 
  private:
@@ -72,7 +79,7 @@ class ServingLeases {
   };
 
   Lease* find_open(Incarnation owner);
-  void send(Incarnation owner, const Body& body, Urgency urgency);
+  bool add_debt(Incarnation owner, const std::optional<Digest>& awaited_by);
   static void clear(Lease& lease, size_t count, std::vector<Digest>& cleared);
 
   GroupId shard_;
