@@ -220,11 +220,18 @@ struct Cleared {
   std::vector<uint32_t> removals;  // By id, up to the last that has had any.
 };
 
+// A Touch for each.
+struct Touches {
+  static constexpr Format kSince = Format::k11;
+
+  std::vector<Digest> keys;
+};
+
 struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Spared, Unsettled, Holdings, Cleared>
+               Repair, Touch, Spared, Unsettled, Holdings, Cleared, Touches>
       body;
 };
 

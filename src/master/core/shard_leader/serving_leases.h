@@ -16,8 +16,6 @@ namespace poolkv::master {
 // costs no grant, and sets off no audit that would make an overload worse.
 class ServingLeases {
  public:
-  using Body = protocol::Cleared;
-
   explicit ServingLeases(GroupId shard) : shard_(shard) {}
 
   // A later epoch proves that the owner has voided all its earlier grants. True if it is one.
@@ -38,6 +36,7 @@ class ServingLeases {
   bool is_open(Incarnation owner) const;    // And not paused.
   bool has_epoch(Incarnation owner) const;  // Paused or not.
   bool has_epoch(Incarnation owner, Epoch epoch) const;
+  bool speaks(Incarnation owner, Format format) const;
   std::vector<Incarnation> owners() const;           // Those with an epoch. Sorted.
   std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.

@@ -95,7 +95,7 @@ void ShardLeader::on_request(const Route& route, const ShardRequest& request,
       [&](const protocol::Forget& forget) { grants_.forget(forget.key, forget.value, owner); },
       [&](const protocol::Touch& touch) {
         if (const Record* record = state_.records().find(touch.key)) {
-          on_used({touch.key, record->holders, owner}, now);
+          note_use({touch.key, record->holders, owner}, now);
         }
       },
       [&](const protocol::Hurry&) { context_.needs_round.raise(); },
@@ -220,18 +220,14 @@ void ShardLeader::reclaim(Incarnation heir, const protocol::Reclaim& reclaim) {
   context_.needs_round.raise();
 }
 
-void ShardLeader::on_used(const Used& used, Time now) {
-  if (!touches_.is_news(used.key, now)) {
-    return;
-  }
-  repairer_.note_use(used.key, now);
-  for (const Incarnation holder : named(used.holders)) {
-    if (holder != used.reader) {
-      // An heir reclaims first what is being read.
-      leases_.send_lazily(state_.roster().heir_of(holder).value_or(holder),
-                          protocol::Touch{used.key});
+void ShardLeader::on_used(std::span<const Used> uses, Time now) {
+  for (const Used& used : uses) {
+    if (touches_.is_news(used.key, now)) {
+      repairer_.note_use(used.key, now);
+      touch_runs_.add(used.key, used.holders, used.reader);
     }
   }
+  touch_runs_.flush();
 }
 
 void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
@@ -314,7 +310,7 @@ void ShardLeader::revoke_generations(const std::vector<protocol::NamespaceGenera
   const Digest key = key_of_clears(index);
   const bool was_settled = revocations_.begin(key, index);
   const auto awaited_by = enforced(Safeguard::kAwaitClears) ? std::optional(key) : std::nullopt;
-  const ServingLeases::Body cleared = protocol::Cleared{begun, state_.roster().removals()};
+  const protocol::Cleared cleared{begun, state_.roster().removals()};
   for (const Incarnation owner : leases_.owners()) {
     if (leases_.revoke(owner, cleared, awaited_by, Urgency::kSoon) && awaited_by) {
       revocations_.await(key, owner);
@@ -417,7 +413,7 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
       lookup.wants_grant ? std::optional(grants_.grant(*record, question.asker)) : std::nullopt;
   leases_.send(question.asker, outlook_->found(*record, question.asker, sources));
   if (lookup.is_use) {
-    on_used({question.key, record->holders, question.asker}, now);
+    note_use({question.key, record->holders, question.asker}, now);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "master/core/shard_leader/shortfall.h"
 #include "master/core/shard_leader/sweeper.h"
 #include "master/core/shard_leader/tenure.h"
+#include "master/core/shard_leader/touch_runs.h"
 
 namespace poolkv::master {
 
@@ -33,7 +34,7 @@ class ShardLeader {
                   Time now);
   void on_done_in_lane(const Granted& granted);
   void on_done_in_lane(const Extended& extended);
-  void on_used(const Used& used, Time now);
+  void on_used(std::span<const Used> uses, Time now);
 
   // What comes through the log.
   void prefetch(const ShardCommand& command);
@@ -60,6 +61,7 @@ class ShardLeader {
              const protocol::Renew& renew, Percent admitted_saves, Time now);
   bool answer_renewal(Incarnation owner, const protocol::Renewed& answer, Time now);
   void answer_postponed_renewals(Time now);
+  void note_use(const Used& used, Time now) { on_used({&used, 1}, now); }
   void put(const protocol::Put& put);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
   void reclaim(Incarnation heir, const protocol::Reclaim& reclaim);
@@ -94,6 +96,7 @@ class ShardLeader {
   Shortfall shortfall_{state_};
   Repairer repairer_;
   RecentTouches touches_;
+  TouchRuns touch_runs_{state_.roster(), leases_};
   Sweeper sweeper_;
 
   std::vector<Digest> cleared_;  // Debts that are paid, and not yet passed to the settlement.

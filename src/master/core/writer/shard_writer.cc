@@ -180,8 +180,8 @@ void ShardWriter::pass(const Stripes& named) {
   }
   // An eviction must know of the reads that have come with it.
   for (Lanes::End& end : lanes_.ends()) {
-    for (const Used& used : leader_ ? end.taken.uses : std::span<const Used>()) {
-      leader_->on_used(used, now_);
+    if (leader_) {
+      leader_->on_used(end.taken.uses, now_);
     }
     clear_for_reuse(end.taken.uses);
   }
