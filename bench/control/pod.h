@@ -33,18 +33,25 @@ class Pod {
   const Tally& tally() const { return commons_.tally; }
 
  private:
+  // A real owner sends a save's blocks to one other holder, up to kRunBytes.
+  struct Run {
+    Incarnation holder{};
+    uint64_t bytes = 0;
+  };
+
   struct Save {
     Incarnation owner{};
     uint64_t next_key = 0;
     size_t blocks_left = 0;
     Time next_commit;
+    Run run;
   };
 
   void start_owner(size_t index);
   SyntheticOwner* draw_owner();
   size_t unanswered() const;
   uint64_t next_unsaved(const SyntheticOwner& owner);
-  void put_next_unsaved(SyntheticOwner& owner, Time due, bool is_burst);
+  void put_next_unsaved(SyntheticOwner& owner, Run& run, Time due, bool is_burst);
 
   Step& step_for(Cue cue);
   void enter(Cue cue);
@@ -56,7 +63,7 @@ class Pod {
   void begin_next_round(std::unique_ptr<Request> request, Time now);
   void commit_due_blocks(Time now);
   void make_some_of_burst(Time now);
-  void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
+  void put(SyntheticOwner& writer, uint64_t key, Run& run, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   bool try_to_evict(uint64_t key, Time now);
   void tick_owners(Time now);
