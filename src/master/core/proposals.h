@@ -36,9 +36,10 @@ class Proposals {
       append_mark(format_, entries_.back().bytes);
     }
     encode(command, format_, entries_.back().bytes);
+    ++entries_.back().commands;
   }
 
-  // Returns how many entries it has proposed. A window that has grown to its full size may be
+  // Returns how many commands it has proposed. A window that has grown to its full size may be
   // overdrawn by `spare_bytes`.
   size_t flush(Time now, size_t spare_bytes = 0) {
     const std::lock_guard lock(mutex_);
@@ -50,8 +51,8 @@ class Proposals {
     while (!entries_.empty() && unapplied_bytes_ < most &&
            groups_.propose(group_, entries_.front().bytes)) {
       unapplied_bytes_ += entries_.front().bytes.size();
+      proposed += entries_.front().commands;
       entries_.pop_front();
-      ++proposed;
     }
     for (auto entry = entries_.rbegin(); entry != entries_.rend() && !entry->held_since; ++entry) {
       entry->held_since = now;
@@ -75,6 +76,7 @@ class Proposals {
   struct Entry {
     Format format{};
     Bytes bytes;
+    size_t commands = 0;
     std::optional<Time> held_since;
   };
 

@@ -51,7 +51,9 @@ void Shard::poll(Round& round, Time now) {
   if (!tenure_) {
     return;
   }
-  round.proposers += tenure_->poll(now) > 0 ? 1 : 0;
+  const size_t commands = tenure_->poll(now);
+  round.commands += commands;
+  round.proposers += commands > 0 ? 1 : 0;
   const bool is_waiting = writer_.is_waiting();
   if (is_waiting && reminders_.due(now)) {
     call_writer();

@@ -8,6 +8,7 @@ namespace poolkv::master {
 // What came of giving each of a master's leaders a turn.
 struct Round {
   size_t proposers = 0;
+  size_t commands = 0;
   bool is_unfinished = false;  // Some leader waits for consensus to make headway.
 };
 

@@ -303,11 +303,11 @@ TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
     for (int count = 0; count < 20'000; ++count) {
       proposals.add({});
     }
-    size_t entries = 0;
+    size_t commands = 0;
     for (Duration passed{}; passed < 1s; passed += 10ms) {
-      entries += proposals.flush(rig.now() + passed, spare_bytes);
+      commands += proposals.flush(rig.now() + passed, spare_bytes);
     }
-    return entries;
+    return commands * sizeof(Digest) / (16 * kKiB);
   };
   EXPECT_EQ(entries_under_way(true), 8);
   EXPECT_EQ(entries_under_way(false), 2);

@@ -19,7 +19,7 @@ class Tenure {
   bool is_sure(Time now) const { return now < sure_until_.load(); }
   Proposals<ShardCommand>& proposals() { return proposals_; }
 
-  // For the consensus thread. Returns how many entries it has proposed.
+  // For the consensus thread. Returns how many commands it has proposed.
   size_t poll(Time now);
 
  private:
