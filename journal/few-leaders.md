@@ -1,5 +1,7 @@
 # Fewer frames for a large fleet
 
+Fewer leaders were removed again once [tags](tags.md#at-the-full-rate) did better. They are in 484fdd77. The other three changes stay.
+
 **The problem.** At 600 hosts' rate, five masters on one machine [refused up to half of the saves](full-rate.md), and a lookup's p99 was 150 to 500 ms. An early trial had refused none, at 3 or 4 ms.
 
 **Why that trial looked better.** It had one leader, and its owners sent a request's lookups and writes in one frame. The benchmark has since come to commit each block by itself, as real owners do, which made up to eight frames of a save.

@@ -50,3 +50,67 @@ A save meets 1.4 shards, where it met 10 and 6.
 
 **No choice is safe from skew.** A run cannot know where a common prompt ends, so what all conversations add in the rest of that run lies in one shard. The traces favour few runs, but with 0, 1, 8, 64 and 512 a fleet with one
 prompt of 65 blocks would have nearly every key in one shard. So no run is longer than 64.
+
+## At the full rate
+
+`poolkv-bench control --owners 600 --masters 5`, on a VM with 32 EPYC cores, of which the masters had 19. Its requests are now turns of conversations, where they had been keys drawn one by one, and they have no common prompt.
+It is one trial build, whose switches were not kept. **Each row is one fleet**, with 2 million keys unless it says otherwise, and each figure is from 3 s of it. No lease was lost, and no answer was wrong.
+
+| | Saves refused | A lookup's p50, p99, ms | Frames in, thousands | The masters' cores | Cores stolen |
+|---|---|---|---|---|---|
+| Plain keys, two leaders (the former default) | 10%; 11% | 35, 288; 28, 198 | 118 | 15.5 | 2.5; 2.0 |
+| Plain keys, five leaders | none | 25, 101; 25, 101 | 215 | 16.5 | 0.1; 0 |
+| Tags, two leaders | 1%; none | 9, 210; 3.5, 35 | 104 | 13.9 | 2.2; 0.4 |
+| **Tags, five leaders** | none | 7, 68; 13, 98 | 155 | 16.1 | 1.3; 2.0 |
+| The same again | none | 5, 58 | 162 | 16.1 | 0 |
+| With 17 million keys | 0.3%; none; none | 8, 71; 5, 55; 4, 34 | 155 | 16.8 | 0 |
+| With two link threads and writers on each | none | 4, 38 | 158 | 14.8 | 0.1 |
+| With 15 shards | none | 1.6, 11 | 150 | 15.2 | 0 |
+
+**Five leaders are the default again.** Two with tags take two cores less, and do as well while no core is stolen. But with two cores stolen they refused lookups, where five refused nothing, and they had lost on separate machines.
+
+**The aims of 10 cores, and of twice the bare round trip's p99 of 2 to 4 ms, are missed.** Wrong guess: that half the masters for a chain would be half the frames. Notices and evictions keep each of the 3,000 links busy anyway,
+and link threads that were behind had been sharing frames. Theirs are still 8.2 cores: 39% in the kernel, 16% in TLS and 18% in lookups. The writers' 5.5 are mostly cache misses, on five replicas.
+The synthetic owners fill 12.4 of their 13 cores, so some of each wait is theirs.
+
+Fifteen shards look much better, but that is one run, and the default stays until it is repeated on separate machines.
+
+These were switched one at a time within the first fleet with tags and five leaders. Its host took 0.4 to 2.5 cores, which moved the waits more than most switches did.
+
+| | p50, p99 | Cores: masters, owners | |
+|---|---|---|---|
+| Crowded link threads call the writers every 8 ms, and not 2 | 7, 69 | 15.5, 12.3 | Kept |
+| Busy pods of owners set no timer for each block | 10, 75 | 15.8, 11.8 | Kept |
+| Two writers in place of four | 3, 48 | 15.6, 12.4 | Saves waited twice as long at p99 with 17 million keys |
+| Writes and notices wait twice as long for a frame | 6, 65 | 15.6, 12.2 | An eighth fewer frames, but saves take 10 ms longer, and real owners' evictions would too |
+| Rounds 32 ms apart | 4, 33 | 15.6, 12.4 | It had the least stolen time |
+| Prefetching the lanes' buffers; 96 commands to a pass; writers that wait their turn; no events; no gathering of frames | 8 to 14, 75 to 100 | 15.7 to 16.1 | No gain |
+| No touches at all | 7, 55 | 15.6, 12.3 | So little is left to gain there |
+
+In another fleet, with nothing stolen, the first three and the prefetching together gave 2.0 and 22 ms on 15.2 cores, against 5 and 58 on 16.1. The fourth made that 1.2 and 13 on 14.5.
+
+## One busy shard
+
+With `--one-tag 0.3`, 13 and 20% of all saves were refused, and lookups were no slower. So that shard took 30,000 to 50,000 puts a second. With one tag for all keys it took 85,000 to 126,000.
+Its leader could already overdraw its window of proposals, which we reckon would have allowed 26,000. That was not measured without.
+
+## Smaller steps
+
+All runs above have these. The figures here are from five cores of a busy Xeon.
+
+- **ISA-L 2.30 returns with the upper halves of the vector registers in use.** A 25-byte `memcpy` showed at 100 ns, all of it on the first AVX instruction and the next SSE one. After a `vzeroupper`, 80 owners cost the masters
+  1.97 and 1.93 cores, against 2.14 and 2.05. Every process that takes a checksum had paid it.
+- **One message tells a holder of a run of reads**, and notices are encoded without their variants. Touches had been over half of a link thread's work in a long `match`. Neither was timed by itself.
+- **A `match` prefetches** in the index and in the hints, which gained nothing that we could measure there. With all three steps, 16,000 plain keys took 13.5 ms on the quiet VM, in one run, where they had taken 15 to 18. The aim of 10 is missed.
+
+## A small fleet
+
+A round with one entry had been free of the pacing, and with tags nearly all are such. So now commands count too. The conversations, with 4 owners and 16 KiB blocks on those five cores, twice in turn:
+
+| | The masters' cores | A save's p50, ms |
+|---|---|---|
+| Plain keys | 1.04, 1.32 | 17, 20 |
+| Tags, with rounds paced by entries (an earlier build of the daemons) | 1.22, 1.24 | 11, 15 |
+| **Tags, paced by commands** | 1.16, 1.14 | 12, 14 |
+
+So here tags shorten saves, and spare the masters nothing.

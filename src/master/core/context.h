@@ -26,8 +26,7 @@ struct Context {
   OwnerLinks owners{outbox};
   NodeFormats formats;
   size_t terms_led = 0;
-  size_t fewest_cores = 0;  // Of any master that this one has met.
-  size_t spread_from = 0;   // With fewer owners, one master should lead all shards.
+  size_t spread_from = 0;  // With fewer owners, one master should lead all shards.
 
   // For any thread.
   const MasterId self;

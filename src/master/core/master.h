@@ -51,7 +51,6 @@ class Master : public consensus::Application {
   uint64_t refused_reads() const;
 
   void set_zone(std::string zone) { zone_ = std::move(zone); }
-  void set_fewest_cores(size_t cores) { context_.fewest_cores = cores; }
   void set_spread_from(size_t owners) { context_.spread_from = owners; }
   // The masters on the command line, which does not go back in time with the disk.
   void set_listed(std::vector<protocol::MasterInfo> masters) { listed_ = std::move(masters); }

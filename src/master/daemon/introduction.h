@@ -9,7 +9,6 @@ struct Introduction {
   ClusterId cluster;
   MasterId disk{};
   uint64_t process = 0;
-  HintSince<Format::k11, uint32_t> cores;
 };
 
 }  // namespace poolkv::master

@@ -93,17 +93,6 @@ void Server::tell_master_formats() {
   master_.set_master_formats(std::move(masters));
 }
 
-// One that is down still counts, or its failure would move the others' shards too.
-void Server::tell_fewest_cores() {
-  uint32_t fewest = usable_cores();
-  for (const protocol::MasterInfo& master : masters_) {
-    if (const auto known = cores_.find(master.name); known != cores_.end()) {
-      fewest = std::min(fewest, known->second);
-    }
-  }
-  master_.set_fewest_cores(fewest);
-}
-
 Time Server::poll() {
   refuse_older_programs();
   node_.poll(Clock::now());
@@ -150,7 +139,7 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
 
 void Server::introduce_self(LinkId link) {
   const Format format = raft_links_.at(link).peer.format;
-  links_.send(link, encode(Introduction{cluster_id_, self_, process_, usable_cores()}, format));
+  links_.send(link, encode(Introduction{cluster_id_, self_, process_}, format));
 }
 
 bool Server::on_frame(LinkId link, ByteSpan payload) {
@@ -172,8 +161,6 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   }
   raft.master = introduction->disk;
   raft.process = introduction->process;
-  cores_[raft.peer.name] = *introduction->cores;
-  tell_fewest_cores();
   tell_master_formats();
   if (!is_heeded(raft)) {
     spdlog::warn("{} at {} runs on a copy of that master's disk, and is ignored; stop it",
@@ -290,7 +277,6 @@ absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master) const {
 
 void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
   masters_ = masters;
-  tell_fewest_cores();
   next_dial_ = {};
 }
 

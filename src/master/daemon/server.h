@@ -57,7 +57,6 @@ class Server final : net::LinkEvents, consensus::Network, Host {
 
   void refuse_older_programs();
   void tell_master_formats();
-  void tell_fewest_cores();
   void introduce_self(LinkId link);
   void dial_masters(Time now);
   bool may_miss(MasterId disk, Time now) const;
@@ -76,7 +75,6 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   const std::vector<protocol::MasterInfo> listed_;
   const std::filesystem::path data_dir_;
   ClusterId cluster_id_;
-  std::map<std::string, uint32_t> cores_;      // Of the other masters, by name.
   std::set<std::string> foreigners_;           // Reported already.
   std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.
   Time next_dial_;

@@ -79,50 +79,6 @@ TEST(ShardMap, AFleetWhoseSizeWaversKeepsItsLeaders) {
   EXPECT_EQ(leaders_for(0, 0, {}), Leaders::kSpread);
 }
 
-ShardMap led_by(size_t leaders, const ShardMap& before, uint32_t count = 5) {
-  return balance(before, {}, masters(count), static_cast<Leaders>(leaders));
-}
-
-TEST(ShardMap, ALargeFleetOfLargeMastersHasAsFewLeadersAsCanCarryIt) {
-  const ShardMap spread = led_by(5, {});
-  EXPECT_EQ(leaders_for(199, 0, spread, 16), Leaders::kSpread);
-  EXPECT_EQ(leaders_for(200, 0, spread, 16), Leaders{2});
-  EXPECT_EQ(leaders_for(200, 0, spread, 15), Leaders::kSpread);
-  const ShardMap two = led_by(2, spread);
-  EXPECT_EQ(leaders_for(149, 0, two, 16), Leaders::kSpread);
-  EXPECT_EQ(leaders_for(150, 0, two, 16), Leaders{2});
-  EXPECT_EQ(leaders_for(640, 0, two, 16), Leaders{2});
-  EXPECT_EQ(leaders_for(641, 0, two, 16), Leaders{3});
-  EXPECT_EQ(leaders_for(600, 0, led_by(3, two), 16), Leaders{3});
-  EXPECT_EQ(leaders_for(500, 0, led_by(3, two), 16), Leaders{2});
-}
-
-TEST(ShardMap, EachOfFewLeadersHasAnEqualShareAndAStandbyOfItsOwn) {
-  const ShardMap map = led_by(2, led_by(5, {}));
-  std::map<std::pair<MasterId, MasterId>, int> shares;
-  std::set<MasterId> used;
-  for (const consensus::GroupPlacement& shard : std::span(map).subspan(1)) {
-    EXPECT_TRUE(std::ranges::is_permutation(shard.voters, map[0].voters));
-    ++shares[{shard.voters[0], shard.voters[1]}];
-    used.insert({shard.voters[0], shard.voters[1]});
-  }
-  ASSERT_EQ(shares.size(), 2);
-  EXPECT_EQ(shares.begin()->second, 24);
-  EXPECT_EQ(used.size(), 4);
-}
-
-TEST(ShardMap, FewLeadersComeToRestAtOnceAndAMasterThatJoinsTakesNoneOfTheirShards) {
-  for (uint32_t count = 3; count <= 8; ++count) {
-    ShardMap map = led_by(count, {}, count);
-    for (const size_t leaders : {2U, count - 1, 2U}) {
-      map = led_by(leaders, map, count);
-      EXPECT_TRUE(have_same_leaders(map, led_by(leaders, map, count))) << count;
-    }
-  }
-  const ShardMap of_four = led_by(2, {}, 4);
-  EXPECT_TRUE(have_same_leaders(of_four, led_by(2, of_four, 5)));
-}
-
 TEST(ShardMap, StaysEvenAsMastersJoinAndMovesOnlyTheNewcomersShare) {
   ShardMap map = balance({}, kSettings, masters(3));
   for (uint32_t count = 4; count <= 12; ++count) {

@@ -329,7 +329,7 @@ ShardMap Root::wanted_map() const {
   const size_t owners = facts.members.size() -
                         std::ranges::count(facts.members, OwnerState::kRemoved, &Member::state);
   return balance(facts.shard_map, facts.settings, facts.masters,
-                 leaders_for(owners, context_.spread_from, facts.shard_map, context_.fewest_cores));
+                 leaders_for(owners, context_.spread_from, facts.shard_map));
 }
 
 uint64_t Root::evictable_bytes() const {

@@ -12,17 +12,6 @@ using consensus::GroupPlacement;
 
 namespace {
 
-// Below this, frames cost too little to be worth a move.
-constexpr size_t kLargeFleet = 200;
-// Masters of 8 cores did better when all of them led.
-constexpr size_t kCoresOfLargeMaster = 16;
-// A master starts no more writers beyond these.
-constexpr size_t kMostUsefulCores = 24;
-// At the full rate, these keep a leader's core about a third busy.
-constexpr size_t kOwnersPerLeadingCore = 20;
-// So that a failure leaves half of the shards at work.
-constexpr size_t kFewestLeaders = 2;
-
 struct Load {
   MasterId master{};
   size_t count = 0;
@@ -149,29 +138,6 @@ void rank(std::vector<MasterId>& voters, const Leads& leads,
   });
 }
 
-// For shards that all have the same voters. Each leader's shards fail over together, to a master
-// that leads none, so a failure adds no frame and takes away no capacity.
-void share_among_few(std::span<GroupPlacement> shards, std::span<const MasterId> ranked,
-                     size_t count) {
-  const auto leaders = ranked.first(count);
-  const auto standbys = ranked.subspan(count);
-  for (GroupPlacement& shard : shards) {
-    std::erase_if(shard.voters,
-                  [&](MasterId one) { return std::ranges::count(standbys, one) > 0; });
-  }
-  spread_leaders(shards);
-  std::vector<MasterId> next(standbys.begin(), standbys.end());
-  std::ranges::sort(next);
-  for (const MasterId leader : std::set(leaders.begin(), leaders.end())) {
-    for (GroupPlacement& shard : shards) {
-      if (leader_of(shard) == leader) {
-        shard.voters.insert(shard.voters.begin() + 1, next.begin(), next.end());
-      }
-    }
-    std::ranges::rotate(next, next.begin() + 1);
-  }
-}
-
 // All shards rank their voters alike, so they stay together through a failover.
 void gather_leaders(std::span<GroupPlacement> shards, Leads leads,
                     const std::vector<protocol::MasterInfo>& masters) {
@@ -193,22 +159,10 @@ bool are_gathered(std::span<const GroupPlacement> shards) {
 
 }  // namespace
 
-Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current, size_t cores) {
+Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current) {
   const bool is_spread = !current.empty() && !are_gathered(shards_of(current));
-  if (owners < spread_from - (is_spread ? spread_from / 4 : 0)) {
-    return Leaders::kGathered;
-  }
-  const size_t leading = count_leads(shards_of(current)).size();
-  const bool are_few = is_spread && leading < current.back().voters.size();
-  if (cores < kCoresOfLargeMaster || owners < kLargeFleet - (are_few ? kLargeFleet / 4 : 0)) {
-    return Leaders::kSpread;
-  }
-  const size_t each = kOwnersPerLeadingCore * std::min(cores, kMostUsefulCores);
-  const auto needed_for = [&](size_t so_many) {
-    return std::clamp<size_t>((so_many + each - 1) / each, kFewestLeaders, raw(Leaders::kSpread));
-  };
-  const bool will_do = leading >= needed_for(owners) && leading <= needed_for(owners * 5 / 4);
-  return static_cast<Leaders>(will_do ? leading : needed_for(owners));
+  const size_t threshold = spread_from - (is_spread ? spread_from / 4 : 0);
+  return owners < threshold ? Leaders::kGathered : Leaders::kSpread;
 }
 
 bool have_same_leaders(const ShardMap& one, const ShardMap& other) {
@@ -236,10 +190,6 @@ ShardMap balance(ShardMap map, const protocol::Settings& settings,
   spread_replicas(shards, shard_voters, loads);
   if (leaders == Leaders::kGathered) {
     gather_leaders(shards, leads, masters);
-  } else if (raw(leaders) < shard_voters && shard_voters == loads.size()) {
-    std::vector<MasterId> ranked = shards.front().voters;
-    rank(ranked, leads, masters);
-    share_among_few(shards, ranked, raw(leaders));
   } else {
     spread_leaders(shards);
     spread_transfer_targets(shards);
