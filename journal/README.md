@@ -10,7 +10,11 @@ and the choice. [baseline](baseline.md) is where the measurements start.
 | The worker's side | [a local hit](local-hit.md), [asking the owner](asking-the-owner.md), [the pool's memory](pool-memory.md), [Python](python-client.md), [the caller's memory](callers-memory.md), [trusting memory](trusting-memory.md), [streaming restores](streaming-restores.md), [one pass for each copy](one-pass.md), [writing in place](writing-in-place.md), [engines](engines.md), [vLLM's connector](vllm-connector.md), [its models](vllm-models.md), [its waits](vllm-waits.md), [copies for a GPU](gpu-copies.md), [who shares](who-shares.md), [routers and namespaces](routers.md), [naming weights](naming-weights.md), [checking them](checking-weights.md), [its review](weights-review.md), [the engines' versions](engine-versions.md), [saving after a failed load](saving-after-a-failed-load.md) |
 | Moving bytes | [direct restores](direct-restores.md), [backlogs](backlogs.md), [long restores and crowds](long-restores.md), [waiting for cores](waiting-for-cores.md), [sending values](sending-values.md), [striping](striping.md), [waiting for sockets](waiting-for-sockets.md), [congestion control](congestion-control.md), [small behind large](small-behind-large.md), [slow sources](slow-sources.md), [fan-out](fan-out.md), [warm links](warm-links.md), [a calm stampede](stampede.md) |
 | Full pools | [full pools, again](space.md), [a window for restores](window.md), [scattered pins](scattered-pins.md), [allocator](allocator.md), [eviction](eviction.md), [out of turn](out-of-turn.md), [large after small](large-after-small.md), [placement](placement.md), [zones](zones.md), [repair in batches](repair.md), [overload](overload.md), [one credit for saves](credit.md) |
+<<<<<<< HEAD
 | The disk | [what it admits](disk-admission.md), [its files](disk-files.md), [its tests](disk-tests.md) |
+=======
+| The disk | [what it admits](disk-admission.md), [what comes back](disk-restarts.md), [its tests](disk-tests.md) |
+>>>>>>> ab3617e1 (Take copies back from the disk, and leave them there at a stop)
 | The masters | [600 owners](control-plane.md), [many masters](many-masters.md), [a master's threads](master-threads.md), [lanes](lanes.md), [overload and stalls](masters-overload.md), [lost leases](lost-leases.md), [slow masters](slow-masters.md), [who leads](who-leads.md), [one leader for a small fleet](one-leader.md), [load shedding](load-shedding.md), [what Raft costs](raft-costs.md), [snapshots in place](snapshots-in-place.md), [the full rate](full-rate.md), [fewer frames and leaders](few-leaders.md), [their earlier figures](earlier-scaling.md), [cheap failovers](cheap-failovers.md), [chains](chains.md), [tags](tags.md), [splitting Node and Leader](splitting-consensus.md) |
 | The main job | [where the cores go](cpu.md), [fewer wake-ups](wake-ups.md), [saves](saves.md), [the peers](peers.md), [benchmarks that do not flatter](honest-benchmarks.md), [against its aims](main-job.md), [all peers at the other loads](all-peers.md), [earlier figures](earlier-figures.md) |
 | Running it | [securing links](securing-links.md), [binding links](binding-links.md), [health](health.md), [rolling restart](rolling-restart.md), [keeping the pool](keeping-the-pool.md), [heirs](heirs.md), [the disk tier](disk-tier.md), [namespaces](namespaces.md), [quotas](quotas.md), [formats that roll](rolling-formats.md), [a fresh machine](fresh-machine.md), [installing, and Kubernetes](installing.md) |

@@ -174,7 +174,8 @@ void check_members(const FleetStatus& status, Problems& found) {
   std::set<std::string> machines;
   for (const OwnerStatus& owner : status.owners) {
     if (owner.member.state == OwnerState::kSilent) {
-      (owner.member.pool->is_restarting ? restarting : silent)
+      (owner.member.pool->is_restarting || owner.member.pool->is_shutting_down ? restarting
+                                                                               : silent)
           .push_back(owner.member.identity.name);
     } else if (takes_copies(owner.member)) {
       machines.insert(owner.member.identity.machine);

@@ -114,6 +114,12 @@ enum class Safeguard {
   kDropOnlyWritten,    // A saved copy leaves memory without a commit only once it is on the disk,
   kEvictDiskByCommit,  // and the disk only while it is in memory.
   kScrubDisk,          // Every copy there is checked now and then.
+  // A disk that outlives its owner.
+  kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,
+  kDoubtOldDisk,         // or not by the last run.
+  kKeepDoubt,            // No restart ends that doubt.
+  kWriteOutBeforeGoing,  // An owner leaves its values to its disk only when they are all there,
+  kMovePinsAtShutdown,   // and its pins only if no other machine takes them.
   // Clears.
   kFreshClear,              // A clear counts only one that the root has committed after it began,
   kAwaitEveryShard,         // and is acknowledged only once it holds in every shard.

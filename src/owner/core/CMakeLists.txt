@@ -26,6 +26,7 @@ add_library(poolkv_owner_core STATIC
   masters/fleet_selector.cc
   masters/hedge_policy.cc
   masters/master_links.cc
+  masters/master_runs.cc
   masters/suspect_disks.cc
   metadata/chain_probes.cc
   metadata/lookups.cc
@@ -48,9 +49,10 @@ add_library(poolkv_owner_core STATIC
   read/recent_keys.cc
   read/sender.cc
   reclaim/claims.cc
-  reclaim/disk_opener.cc
+  reclaim/kept_disk.cc
   reclaim/reclaimer.cc
   reclaim/restart.cc
+  reclaim/shutdown.cc
   repair/graceful_stop.cc
   repair/repairs.cc
   write/deletes.cc

@@ -49,6 +49,7 @@ class Host {
   virtual void on_bad_copy(const protocol::Value& value, BadCopy what) = 0;
   // For that too: the values of a kept pool are given up.
   virtual void on_pool_dropped(std::string_view /*reason*/) {}
+  virtual void on_disk_dropped(std::string_view /*reason*/) {}  // Or those of a disk.
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;

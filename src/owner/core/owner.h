@@ -7,10 +7,9 @@
 #include "owner/core/read/prefetches.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
-#include "owner/core/reclaim/disk_opener.h"
 #include "owner/core/reclaim/reclaimer.h"
 #include "owner/core/reclaim/restart.h"
-#include "owner/core/repair/graceful_stop.h"
+#include "owner/core/reclaim/shutdown.h"
 #include "owner/core/repair/repairs.h"
 #include "owner/core/write/deletes.h"
 #include "owner/core/write/namespace_requests.h"
@@ -55,7 +54,7 @@ class Owner {
   // of events, and again at the time that it returns.
   Time poll(Time now);
 
-  // Asks the masters to move this owner's values away.
+  // Asks the masters to move this owner's values away, but for those that it can leave on its disk.
   void leave();
   // Whether it can now stop without losing a value. If so, it must.
   bool try_to_go(bool is_overdue, Time now);
@@ -69,6 +68,7 @@ class Owner {
   bool may_stop_for_restart(Time now) const { return restart_.may_stop(now); }
   // How many of its predecessor's copies are yet to be decided.
   size_t unreclaimed() const { return reclaimer_.unreclaimed(); }
+  bool awaits_order() const { return kept_disk_.awaits_order(); }  // To reclaim its disk.
 
   void set_least_hedge_delay(Duration delay) { links_.hedge_policy().set_least_delay(delay); }
   void set_scrub_rate(uint64_t bytes_per_second) { scrubber_.set_rate(bytes_per_second); }
@@ -119,11 +119,14 @@ class Owner {
   LostCopyReports lost_copy_reports_{context_, copies_, lookups_, writes_};
   Scrubber scrubber_{context_, copies_, lost_copy_reports_};
   DiskTier disk_{context_, links_, copies_, allocations_, lost_copy_reports_, scrubber_};
-  DiskOpener disk_opener_{context_, disk_};
+  KeptDisk kept_disk_{context_, links_, fleet_, copies_.disk(), disk_};
   Verifier verifier_{context_, fleet_, copies_, lost_copy_reports_, scrubber_, disk_.loader()};
   GracefulStop graceful_stop_{context_, fleet_, copies_, verifier_};
-  Reclaimer reclaimer_{context_, links_, fleet_, copies_, scrubber_, inheritance_.take_kept()};
-  Restart restart_{context_, fleet_};
+  Reclaimer reclaimer_{context_, links_,    fleet_, copies_, scrubber_, inheritance_.take_kept(),
+                       disk_,    kept_disk_};
+  Restart restart_{context_, fleet_, kept_disk_};
+  Shutdown shutdown_{context_,   links_,        fleet_, copies_, disk_.write_behind(),
+                     kept_disk_, graceful_stop_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_, disk_.loader()};
   Sender sender_{context_, copies_, lookups_, lost_copy_reports_, disk_.loader()};
   Lender lender_{context_, fleet_};

@@ -230,12 +230,17 @@ void Daemon::exit_and_keep_pool() {
 
 void Daemon::begin_drain() {
   restart_from_.reset();
-  spdlog::info(
-      "moving values away for {}, and last copies for as long as it takes; a second signal stops "
-      "at once",
-      service::format_duration(drain_timeout_));
   leave_by_ = Clock::now() + drain_timeout_;
-  tell([&](Time) { core_.leave(); });
+  bool is_shutting_down = false;
+  tell([&](Time) {
+    core_.leave();
+    is_shutting_down = core_.fleet().is_shutting_down();
+  });
+  spdlog::info(
+      "{} away for {}, and last copies for as long as it takes; a second signal stops "
+      "at once",
+      is_shutting_down ? "writing values to the disk, moving pins" : "moving values",
+      service::format_duration(drain_timeout_));
 }
 
 void Daemon::report_foreign_masters() {
@@ -361,11 +366,21 @@ void Daemon::do_periodic_tasks() {
 
 void Daemon::explain_unreadiness() {
   size_t short_shards = 0;
+  bool awaits_order = false;
   tell([&](Time now) {
+    awaits_order = core_.awaits_order();
     short_shards = core_.links().has_every_lease(now) ? core_.links().shards_never_whole() : 0;
   });
-  if (short_shards > 0 && Clock::now() > started_ + kComplaintInterval &&
-      complaints_.due(Clock::now())) {
+  if (short_shards == 0 || Clock::now() <= started_ + kComplaintInterval ||
+      !complaints_.due(Clock::now())) {
+    return;
+  }
+  if (awaits_order) {
+    spdlog::warn(
+        "serving, but without the disk's values, since it was not closed and most masters have "
+        "restarted. Run `poolkv reclaim-disks`; but if masters were restored from backups, restart "
+        "this owner with --fresh");
+  } else {
     spdlog::warn(
         "serving, but not ready until {} shards have all their copies again; stop no other owner "
         "meanwhile. If the count in `poolkv status` does not fall, bring back or remove the silent "
@@ -381,7 +396,8 @@ void Daemon::stop_when_drained() {
   const bool is_drained = core_.graceful_stop().is_drained();
   const bool complains = !goes && now > *leave_by_ + 1s && complaints_.due(now);
   const size_t last_copies = complains ? core_.graceful_stop().last_copies() : 0;
-  const bool has_unreclaimed = core_.unreclaimed() > 0;
+  const bool has_unreclaimed = is_pool_kept_ && core_.unreclaimed() > 0;
+  const bool is_shutting_down = core_.fleet().is_shutting_down();
   lock.unlock();
   if (complains) {
     spdlog::warn(
@@ -395,10 +411,11 @@ void Daemon::stop_when_drained() {
   if (!goes) {
     return;
   }
-  if (has_unreclaimed) {
+  if (is_shutting_down) {
+    spdlog::info("stopping: the disk has what is left, for the next start");
+  } else if (has_unreclaimed) {
     exit_and_keep_pool();
-  }
-  if (is_drained) {
+  } else if (is_drained) {
     spdlog::info("stopping: nothing is left to move");
   } else {
     spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
@@ -479,7 +496,14 @@ void Daemon::on_pool_dropped(std::string_view reason) {
   });
 }
 
+void Daemon::on_disk_dropped(std::string_view reason) {
+  scrubber_.post([reason = std::string(reason)] {
+    spdlog::warn("taking nothing back from the disk, since {}", reason);
+  });
+}
+
 void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
+  ending_.had_joined = true;
   transport_->set_identity({fleet_id(settings), incarnation});
   loop_.post([this, incarnation, settings] {
     transport_->accept_from(std::move(parts_.listening));

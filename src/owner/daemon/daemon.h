@@ -36,6 +36,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   };
 
   struct Ending {
+    bool had_joined = false;
     bool is_fenced = false;
     std::optional<protocol::CheckInReply> successor;  // If another fleet has replaced this one.
   };
@@ -81,6 +82,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void start_checks(const std::vector<Check>& checks) override;
   void on_bad_copy(const protocol::Value& value, BadCopy what) override;
   void on_pool_dropped(std::string_view reason) override;
+  void on_disk_dropped(std::string_view reason) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_format_raised(Format format) override;
   void on_fenced() override;

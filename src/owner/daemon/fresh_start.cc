@@ -13,22 +13,26 @@ namespace {
 
 // In format 10, since the program that is started may be of either release.
 constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
+constexpr const char* kHadJoined = "POOLKV_HAD_JOINED";
 
 }  // namespace
 
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor) {
+                   const protocol::CheckInReply& successor, bool had_joined) {
   std::string text;
   for (const std::byte byte : encode(successor, Format::k10)) {
     text += fmt::format("{} ", std::to_integer<unsigned>(byte));
   }
   setenv(kVariable, text.c_str(), 1);
+  if (had_joined) {
+    setenv(kHadJoined, "1", 1);
+  }
   execv(program.c_str(), argv);
   return errno_error("cannot start " + program.string() + " again");
 }
 
-bool was_started_afresh() {
-  return std::getenv(kVariable) != nullptr;
+bool has_outlived_its_fleet() {
+  return std::getenv(kHadJoined) != nullptr;
 }
 
 protocol::CheckInReply inherited_fleet() {

@@ -35,7 +35,7 @@ owner::CopyTable table_in(Bytes& memory) {
 struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Node(Rig& rig, size_t host, const Remnants& remnants)
       : rig(rig),
-        link{host + 1},
+        link{host + 1 + 1000 * rig.nodes_.size() * rig.ended_.size()},
         core({std::to_string(host), std::to_string(host), "address", kPoolBytes},
              secret_of(host + 100 * rig.ended_.size()), owner::FleetSelector({"m0"}),
              {*this, *this, *this, table_in(rig.tables_.at(host)), remnants.workers,
@@ -305,9 +305,14 @@ Rig::Rig(size_t owners, Duration age, bool has_keepers, uint64_t disk_bytes)
 
 Rig::~Rig() = default;
 
+// Only an heir's disk needs to know them.
+std::vector<MasterId> Rig::voters(GroupId /*group*/) const {
+  return drives_.empty() ? std::vector<MasterId>() : std::vector{founder_id("m0")};
+}
+
 void Rig::start(size_t host, const Remnants& remnants) {
   nodes_.at(host) = std::make_unique<Node>(*this, host, remnants);
-  frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host),
+  frontend().on_link_up(nodes_[host]->link, protocol::Party::kOwner, std::to_string(host),
                         kNewestFormat);
   owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, kNewestFormat, now_);
 }
@@ -489,8 +494,8 @@ bool Rig::put_and_get(const Digest& key) {
 }
 
 void Rig::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
-  if (raw(link) <= nodes_.size()) {
-    nodes_[raw(link) - 1]->incoming.emplace_back(now_, Bytes(batch.begin(), batch.end()));
+  if (Node& node = *nodes_[(raw(link) - 1) % nodes_.size()]; node.link == link) {
+    node.incoming.emplace_back(now_, Bytes(batch.begin(), batch.end()));
   }
 }
 

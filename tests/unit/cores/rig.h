@@ -42,7 +42,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   consensus::Groups& groups() { return *this; }
   master::Frontend& frontend() { return master_.frontend(0); }
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
-  owner::Owner& owner(size_t host);  // Its link to the master is LinkId{host + 1}.
+  owner::Owner& owner(size_t host);  // Its first run's link to the master is LinkId{host + 1}.
   transfer::Transport& transport(size_t host);
   MemoryDrive& drive(size_t host) { return drives_.at(host); }
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
@@ -112,7 +112,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   bool propose(GroupId group, ByteSpan entry) override;
   Time sure_until(GroupId /*group*/) const override { return sure_until_; }
-  std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
+  std::vector<MasterId> voters(GroupId /*group*/) const override;
   std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
   Format format() const override { return kNewestFormat; }
   void send_note(MasterId /*to*/, Bytes /*note*/) override {}

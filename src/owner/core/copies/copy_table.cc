@@ -222,6 +222,13 @@ void CopyTable::set_age(SlotId slot, const Age& age) {
   }
 }
 
+void CopyTable::set_id(uint64_t id) {
+  if (keeps()) {
+    shape_.id = id;
+    write(header().shape, shape_);
+  }
+}
+
 void CopyTable::set_fleet(protocol::FleetId fleet) {
   if (keeps()) {
     shape_.fleet = fleet;

@@ -55,6 +55,7 @@ class CopyTable {
   void close() { *this = {}; }
   // What the masters know the pool by. Zero if it keeps nothing.
   uint64_t id() const { return shape_.id; }
+  void set_id(uint64_t id);
   uint64_t pool_bytes() const { return shape_.pool_bytes; }
   void grow_pool(uint64_t bytes);
 

@@ -18,10 +18,31 @@ const DiskCopy* DiskCopies::find(WriteId value) const {
 }
 
 absl::InlinedVector<WriteId, 1> DiskCopies::values_of(const Digest& key) const {
+  return select(key, &DiskCopy::is_saved);
+}
+
+absl::InlinedVector<WriteId, 1> DiskCopies::found_of(const Digest& key) const {
+  return select(key, &DiskCopy::is_found);
+}
+
+std::vector<WriteId> DiskCopies::found() const {
+  std::vector<WriteId> values;
+  std::vector<WriteId> pins;
+  for (const auto& [key, row] : by_key_) {
+    if (const DiskCopy& copy = copies_[raw(row)]; copy.is_found()) {
+      (copy.row.is_pinned ? pins : values).push_back(copy.row.value.id);
+    }
+  }
+  values.insert(values.end(), pins.begin(), pins.end());
+  return values;
+}
+
+absl::InlinedVector<WriteId, 1> DiskCopies::select(const Digest& key,
+                                                   bool (DiskCopy::*test)() const) const {
   absl::InlinedVector<WriteId, 1> values;
   for (auto next = by_key_.lower_bound({key, {}}); next != by_key_.end() && next->first == key;
        ++next) {
-    if (const DiskCopy& copy = copies_[raw(next->second)]; copy.is_saved()) {
+    if (const DiskCopy& copy = copies_[raw(next->second)]; (copy.*test)()) {
       values.push_back(copy.row.value.id);
     }
   }
@@ -110,7 +131,9 @@ void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoc
     return;
   }
   copy->holders = record.holders;
+  add_to_total(*copy, -1);
   copy->row.is_pinned = record.pinned;
+  add_to_total(*copy, +1);
   copy->row.generation = *record.generation;
   copy->grant = grant.value_or(copy->grant);
   if (copy->stage == DiskStage::kClaimed || (copy->is_saved() && record.pinned)) {
@@ -193,6 +216,7 @@ DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
 void DiskCopies::add_to_total(const DiskCopy& copy, int64_t sign) {
   Total& total = totals_[raw(copy.stage)];
   total.count += sign;
+  total.pins += copy.row.is_pinned ? sign : 0;
   total.pages += sign * copy.pages();
   total.bytes += sign * copy.row.value.size;
   if (const protocol::Value& value = copy.row.value; copy.stage == DiskStage::kSaved) {

@@ -39,6 +39,7 @@ struct DiskCopy {
     const auto& [key, id, size, checksum] = row.value;
     return key == value.key && id == value.id && size == value.size && checksum == value.checksum;
   }
+  bool is_found() const { return stage == DiskStage::kFound; }
   uint32_t pages() const { return disk_pages_for(row.value.size); }
   protocol::Record record() const {
     return {row.value, holders, row.is_pinned, row.generation, last_use};
@@ -56,6 +57,7 @@ class DiskCopies {
   uint64_t pages_in(DiskStage stage) const { return totals_[raw(stage)].pages; }
   uint64_t bytes_in(DiskStage stage) const { return totals_[raw(stage)].bytes; }
   size_t count(DiskStage stage) const { return totals_[raw(stage)].count; }
+  size_t pins_in(DiskStage stage) const { return totals_[raw(stage)].pins; }
 
   const std::deque<DiskCopy>& by_row() const { return copies_; }
   DiskCopy& at(DiskRowId row) { return copies_[raw(row)]; }
@@ -65,6 +67,9 @@ class DiskCopies {
   // Only those that are saved. A key has several only while one has missed its revocation.
   absl::InlinedVector<WriteId, 1> values_of(const Digest& key) const;
   std::vector<const DiskCopy*> saved_in(GroupId shard) const;
+  // The same for those that are found. All come shard by shard, and then the pinned ones likewise.
+  absl::InlinedVector<WriteId, 1> found_of(const Digest& key) const;
+  std::vector<WriteId> found() const;
   const absl::btree_set<DiskRowId>& evicting() const { return evicting_; }
 
   // The rows of an earlier run, newest first, before any other is added. It clears those that clash
@@ -98,12 +103,14 @@ class DiskCopies {
  private:
   struct Total {
     size_t count = 0;
+    size_t pins = 0;
     uint64_t pages = 0;
     uint64_t bytes = 0;
   };
 
   static SlotId slot_of(const DiskCopy& copy) { return static_cast<SlotId>(raw(copy.row.id)); }
 
+  absl::InlinedVector<WriteId, 1> select(const Digest& key, bool (DiskCopy::*test)() const) const;
   DiskCopy& fill(DiskRow row, DiskStage stage, const Age& age);
   void add_to_total(const DiskCopy& copy, int64_t sign);
   void free_if_idle(DiskCopy& copy);

@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "consensus/recovery/commit_history.h"
-#include "protocol/fleet.h"
+#include "protocol/control.h"
 #include "protocol/value.h"
 
 namespace poolkv::owner {
@@ -53,13 +53,14 @@ struct DiskRow {
 
 // What a disk says of itself. It is replaced as a whole, or not at all.
 struct DiskLabel {
-  // Random. Rows count only under the id that they were written with, so a new one empties the
+  // Its pool's. Rows count only under the id that they were written with, so a new one empties the
   // disk. Zero on a disk that is new, or that has been emptied.
   uint64_t id = 0;
   protocol::FleetId fleet{};
   Incarnation writer{};
   std::vector<ObservedCommit> observed_commits;  // By group.
   bool is_closed_cleanly = false;
+  std::vector<protocol::MasterRun> master_runs;  // The latest that the owner had heard.
 };
 
 struct DiskContents {

@@ -46,6 +46,7 @@ void MasterLinks::on_link_down(LinkId link) {
   hedge_policy_.on_link_down(link);
   fleet_selector_.on_link_down(link);
   suspect_disks_.on_link_down(link);
+  runs_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
     if (groups_[id].link == link) {
@@ -76,6 +77,7 @@ void MasterLinks::on_check_in_reply(LinkId link, const protocol::CheckInReply& c
   if (check_in_reply.fleet == fleet_selector_.fleet() ||
       check_in_reply.fleet == protocol::FleetId{}) {
     judge_disk(link, check_in_reply);
+    runs_.on_answer(link, check_in_reply);
   }
 }
 
@@ -307,7 +309,16 @@ void MasterLinks::check_in() {
   }
 }
 
+void MasterLinks::hold_check_ins(bool holds) {
+  if (std::exchange(holds_check_ins_, holds)) {
+    check_in();
+  }
+}
+
 void MasterLinks::check_in(LinkId link) {
+  if (holds_check_ins_) {
+    return;
+  }
   protocol::CheckIn check_in = fleet_selector_.check_in(link, state_.now);
   check_in.suspects_disk = suspect_disks_.suspects(link);
   if (told_observed_commits_.insert(link).second || suspect_disks_.suspects_any()) {

@@ -6,6 +6,7 @@
 #include "owner/core/local_state.h"
 #include "owner/core/masters/fleet_selector.h"
 #include "owner/core/masters/hedge_policy.h"
+#include "owner/core/masters/master_runs.h"
 #include "owner/core/masters/master_traffic.h"
 #include "owner/core/masters/suspect_disks.h"
 #include "protocol/control.h"
@@ -34,7 +35,7 @@ class MasterLinks {
   MasterLinks(const LocalState& state, FleetSelector fleet_selector, Hooks hooks)
       : state_(state), hooks_(std::move(hooks)), fleet_selector_(std::move(fleet_selector)) {}
 
-  // Before the first link: what the predecessors have seen of each group.
+  // Before the first check-in: what the predecessors have seen of each group.
   void remember(std::span<const ObservedCommit> observed_commits);
   std::vector<ObservedCommit> observed_commits() const;
 
@@ -43,6 +44,7 @@ class MasterLinks {
   void on_link_down(LinkId link);
   FleetSelector& fleet_selector() { return fleet_selector_; }
   const FleetSelector& fleet_selector() const { return fleet_selector_; }
+  const MasterRuns& runs() const { return runs_; }
   HedgePolicy& hedge_policy() { return hedge_policy_; }
   void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply);
   void on_leading(LinkId link, const protocol::Leading& leading);
@@ -104,6 +106,9 @@ class MasterLinks {
 
   // Tells every master which fleet this owner is of, and asks the same of it.
   void check_in();
+  // Meanwhile no master counts this owner as present, or serves it.
+  void hold_check_ins(bool holds);
+  bool holds_check_ins() const { return holds_check_ins_; }
   // Ends every lease, and forgets every leader.
   void give_up_leases();
   // The same for good, and so that the leaders need not wait for those leases to run out.
@@ -152,6 +157,8 @@ class MasterLinks {
   HedgePolicy hedge_policy_;
   FleetSelector fleet_selector_;
   SuspectDisks suspect_disks_;
+  MasterRuns runs_;
+  bool holds_check_ins_ = false;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;
 };

@@ -12,11 +12,29 @@ using protocol::Member;
 using protocol::OwnerState;
 
 Fleet::Fleet(Context& context, MasterLinks& links)
-    : context_(context),
-      links_(links),
-      has_inherited_(links.fleet_selector().resume(context.table.fleet())) {
-  if (has_inherited_ && enforced(Safeguard::kKeepObservedCommits)) {
-    links.remember(context.table.observed_commits());
+    : context_(context), links_(links), pool_{context.table.id()} {
+  inherit(pool_, context.table.fleet(), context.table.observed_commits());
+  if (!context.table.keeps() && context.drive != nullptr) {
+    pool_ = protocol::PoolId{context.identity.nonce | 1};
+  }
+}
+
+void Fleet::inherit(protocol::PoolId pool, protocol::FleetId fleet,
+                    std::span<const ObservedCommit> observed_commits) {
+  has_inherited_ = links_.fleet_selector().resume(fleet);
+  if (!has_inherited_) {
+    return;
+  }
+  set_pool(pool);
+  if (enforced(Safeguard::kKeepObservedCommits)) {
+    links_.remember(observed_commits);
+  }
+}
+
+// So a successor is an heir with either the pool or the disk.
+void Fleet::set_pool(protocol::PoolId pool) {
+  if (std::exchange(pool_, pool) != pool) {
+    context_.table.set_id(raw(pool));
   }
 }
 
@@ -66,7 +84,18 @@ void Fleet::on_check_in_reply(LinkId link, const protocol::CheckInReply& check_i
 }
 
 bool Fleet::heeds(LinkId link) const {
-  return !fenced_ && (!has_resigned_ || leaving_) && links_.fleet_selector().is_own(link);
+  return !fenced_ && !has_resigned_ && links_.fleet_selector().is_own(link);
+}
+
+void Fleet::leave() {
+  leaving_ = true;
+  has_resigned_ = false;
+}
+
+void Fleet::shut_down() {
+  shutting_down_ = true;
+  has_resigned_ = false;
+  want_news();
 }
 
 bool Fleet::is_leaving() const {
@@ -80,8 +109,8 @@ void Fleet::resign() {
 }
 
 protocol::PoolId Fleet::kept_pool() const {
-  const bool is_kept = is_pool_kept_ && context_.format >= Format::k11;
-  return protocol::PoolId{is_kept ? context_.table.id() : 0};
+  const bool is_kept = (is_pool_kept_ || is_disk_kept_) && context_.format >= Format::k11;
+  return is_kept ? pool_ : protocol::PoolId{};
 }
 
 // Before the root hears of the pool, so that no heir ever has the bytes without the observed
@@ -230,8 +259,11 @@ void Fleet::check_own_place() {
     context_.self = latest;
     context_.host.on_registered(latest, context_.settings);
   } else {
+    if (presumes_inheritance_ && member != nullptr && member->pool->last_id != protocol::PoolId{}) {
+      set_pool(member->pool->last_id);
+    }
     // An heir is one even if its keeper has gone since.
-    const auto pool = has_inherited_ ? protocol::PoolId{context_.table.id()} : kept_pool();
+    const auto pool = has_inherited_ ? pool_ : kept_pool();
     links_.send_to_root(protocol::Register{context_.identity, latest, pool});
   }
 }

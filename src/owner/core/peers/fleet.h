@@ -30,13 +30,28 @@ class Fleet {
   // Whether anything else may be taken from the link.
   bool heeds(LinkId link) const;
 
-  void leave() { leaving_ = true; }
+  void leave();
   bool is_leaving() const;
-  bool refuses_copies() const { return *context_.identity.is_cache_only || is_leaving(); }
-  // It gives up its leases, and heeds no master any more, unless it is told to leave after all.
+  // It takes no more copies, but has only its pins moved away, unless it comes to leave.
+  void shut_down();
+  bool is_shutting_down() const { return shutting_down_ && !is_leaving(); }
+  bool is_stopping() const { return shutting_down_ || is_leaving(); }
+  bool refuses_copies() const { return *context_.identity.is_cache_only || is_stopping(); }
+  // It gives up its leases, and heeds no master any more, unless it is told to stop after all.
   void resign();
 
+  // Before the first check-in: what a predecessor has left, in a pool or on a disk. It does nothing
+  // if this run is of another fleet.
+  void inherit(protocol::PoolId pool, protocol::FleetId fleet,
+               std::span<const ObservedCommit> observed_commits);
+  // It cannot read its disk yet, and so registers with whatever pool its predecessor had.
+  void presume_inheritance() { presumes_inheritance_ = true; }
+  bool has_inherited() const { return has_inherited_; }
+
   void set_pool_kept(bool is_kept) { is_pool_kept_ = is_kept; }
+  bool is_pool_kept() const { return is_pool_kept_; }
+  void set_disk_kept(bool is_kept) { is_disk_kept_ = is_kept; }
+  protocol::PoolId pool() const { return pool_; }
   // Zero unless a successor could reclaim it.
   protocol::PoolId kept_pool() const;
   // Whether it has yet to register with its predecessor's pool, which a successor could do as well.
@@ -89,6 +104,7 @@ class Fleet {
     Time until;
   };
 
+  void set_pool(protocol::PoolId pool);
   void mark_table();
   void take_member(const protocol::Member& member);
   void list_live_owners();
@@ -103,10 +119,14 @@ class Fleet {
   Time stamp_;
   bool wants_news_ = false;
   bool leaving_ = false;
+  bool shutting_down_ = false;
   bool fenced_ = false;
   bool has_resigned_ = false;
   bool is_pool_kept_ = false;
+  bool is_disk_kept_ = false;
   bool has_inherited_ = false;
+  bool presumes_inheritance_ = false;
+  protocol::PoolId pool_{};
   std::vector<protocol::MasterInfo> masters_;
 
   absl::btree_map<Incarnation, protocol::Member> members_;

@@ -11,15 +11,19 @@ namespace {
 constexpr uint64_t kBytesCheckedAtOnce = 16 * kMiB;
 constexpr size_t kMostChecked = 2 * protocol::kMostClaims;  // And not yet claimed.
 constexpr size_t kMostWanted = 4096;
+constexpr size_t kRowsCheckedAtOnce = 8;
 
 }  // namespace
 
 Reclaimer::Reclaimer(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
-                     Scrubber& scrubber, KeptLine line)
+                     Scrubber& scrubber, KeptLine line, DiskTier& tier, const KeptDisk& kept_disk)
     : context_(context),
       fleet_(fleet),
       copies_(copies),
       scrubber_(scrubber),
+      disk_(copies.disk()),
+      tier_(tier),
+      kept_disk_(kept_disk),
       claims_(context, links),
       line_(std::move(line)) {}
 
@@ -29,6 +33,11 @@ void Reclaimer::on_wanted(const Digest& key) {
   } else if (wanted_.size() < kMostWanted) {
     wanted_.push_back(key);
   }
+  if (kept_disk_.verdict() == KeptDisk::Verdict::kReclaim) {
+    for (const WriteId value : disk_.found_of(key)) {
+      claim_row(value, /*is_urgent=*/true);
+    }
+  }
 }
 
 void Reclaimer::on_answer(GroupId shard, WriteId value) {
@@ -36,6 +45,11 @@ void Reclaimer::on_answer(GroupId shard, WriteId value) {
     return;
   }
   const auto answered = claimed_.extract(value);
+  if (!answered.mapped().copy) {  // The answer has saved the row, or ended it.
+    const bool is_news = copies_.is_on_disk(value) && !copies_.is_saved_in_memory(value);
+    *context_.counters.reclaimed_copies += is_news ? 1 : 0;
+    return;
+  }
   Copy& copy = *answered.mapped().copy;
   if (copy.role == Role::kSaved) {
     ++*context_.counters.reclaimed_copies;
@@ -58,11 +72,20 @@ void Reclaimer::poll() {
   if (checking_ == 0 && !line_.empty()) {
     check_some();
   }
+  if (line_.empty() && disk_.count(DiskStage::kFound) > 0) {
+    take_some_rows();
+  }
   claims_.poll();
 }
 
+size_t Reclaimer::unreclaimed() const {
+  const bool wants_rows = kept_disk_.verdict() != KeptDisk::Verdict::kDrop;
+  return line_.size() + checking_ + blocked_.size() + claimed_.size() +
+         (wants_rows ? disk_.count(DiskStage::kFound) : 0);
+}
+
 bool Reclaimer::is_over() const {
-  return has_begun_ &&
+  return has_begun_ && kept_disk_.verdict() != KeptDisk::Verdict::kPending &&
          unreclaimed() == (enforced(Safeguard::kAwaitLastClaim) ? 0 : claimed_.size());
 }
 
@@ -120,7 +143,7 @@ void Reclaimer::claim(KeptCopy kept) {
     copies_.end(*kept.copy);
     return;
   }
-  if (claimed_.contains(value.id) || (other && other->role == Role::kPending)) {
+  if (is_undecided(value.id)) {
     blocked_.push_back(std::move(kept));
     return;
   }
@@ -131,6 +154,56 @@ void Reclaimer::claim(KeptCopy kept) {
   POOLKV_CHECK(copies_.adopt(*kept.copy));
   claims_.add({value.key, value.id}, kept.is_urgent);
   claimed_[value.id] = std::move(kept);
+}
+
+void Reclaimer::take_some_rows() {
+  if (kept_disk_.verdict() == KeptDisk::Verdict::kPending) {
+    return;
+  }
+  if (rows_.empty() && checking_rows_ == 0 && listings_.due(context_.now)) {
+    rows_ = disk_.found();
+  }
+  const bool drops = kept_disk_.verdict() == KeptDisk::Verdict::kDrop;
+  for (size_t count = claims_.backlog(); !rows_.empty() && count < kMostChecked; ++count) {
+    if (!drops && (checking_rows_ == kRowsCheckedAtOnce || !tier_.is_working())) {
+      return;
+    }
+    DiskCopy* copy = disk_.find(rows_.back());
+    rows_.pop_back();
+    if (copy == nullptr || copy->stage != DiskStage::kFound) {
+      continue;
+    }
+    if (drops) {
+      disk_.end(*copy);
+    } else if (copy->row.is_pinned && enforced(Safeguard::kCheckBeforeReclaim)) {
+      check_row(*copy);
+    } else {
+      claim_row(copy->row.value.id, /*is_urgent=*/false);
+    }
+  }
+}
+
+void Reclaimer::check_row(DiskCopy& copy) {
+  ++checking_rows_;
+  tier_.check(copy, [this, value = copy.row.value.id] {
+    --checking_rows_;
+    claim_row(value, /*is_urgent=*/true);
+  });
+}
+
+// One that is saved in memory is claimed all the same, since the answer brings its record.
+void Reclaimer::claim_row(WriteId value, bool is_urgent) {
+  DiskCopy* copy = disk_.find(value);
+  if (copy != nullptr && copy->stage == DiskStage::kFound && !is_undecided(value)) {
+    disk_.claim(*copy);
+    claims_.add({copy->row.value.key, value}, is_urgent);
+    claimed_[value] = {};
+  }
+}
+
+bool Reclaimer::is_undecided(WriteId value) const {
+  const Copy* copy = copies_.peek(value);
+  return claimed_.contains(value) || (copy != nullptr && copy->role == Role::kPending);
 }
 
 }  // namespace poolkv::owner

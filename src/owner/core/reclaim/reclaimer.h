@@ -2,18 +2,21 @@
 
 #include "owner/core/copies/kept_line.h"
 #include "owner/core/integrity/scrubber.h"
-#include "owner/core/peers/fleet.h"
 #include "owner/core/reclaim/claims.h"
+#include "owner/core/reclaim/kept_disk.h"
 
 namespace poolkv::owner {
 
-// Takes back the copies that a predecessor has left in the pool: first those that are being read,
-// then the pinned ones. Nothing can find a copy until it has been checked, it is served only under
-// a new grant, and it stays only if its record comes to name this owner.
+// Takes back the copies that a predecessor has left in the pool or on the disk: first those that
+// are being read, then the pinned ones. A copy is served only once it has been checked, and under a
+// new grant. It stays only if its record comes to name this owner.
+//
+// To read a whole disk would take far longer than repairs wait. So there only pins are checked
+// before their claims, and the others whenever they are loaded.
 class Reclaimer {
  public:
   Reclaimer(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
-            Scrubber& scrubber, KeptLine line);
+            Scrubber& scrubber, KeptLine line, DiskTier& tier, const KeptDisk& kept_disk);
 
   void on_wanted(const Digest& key);
   // Call it after the copy has taken in the shard's Saved, Released or Revoke.
@@ -21,9 +24,7 @@ class Reclaimer {
   void on_cut_off(GroupId shard) { claims_.on_cut_off(shard); }
   void poll();
 
-  size_t unreclaimed() const {
-    return line_.size() + checking_ + blocked_.size() + claimed_.size();
-  }
+  size_t unreclaimed() const;
   // Whether the masters need await its predecessors no longer.
   bool is_over() const;
 
@@ -32,19 +33,30 @@ class Reclaimer {
   void check_some();
   void check(KeptCopy kept);
   void claim(KeptCopy kept);
+  void take_some_rows();
+  void check_row(DiskCopy& copy);
+  void claim_row(WriteId value, bool is_urgent);
+  bool is_undecided(WriteId value) const;
 
   Context& context_;
   const Fleet& fleet_;
   Copies& copies_;
   Scrubber& scrubber_;
+  DiskCopies& disk_;
+  DiskTier& tier_;
+  const KeptDisk& kept_disk_;
   Claims claims_;
 
   bool has_begun_ = false;
   KeptLine line_;
   std::vector<Digest> wanted_;
   size_t checking_ = 0;
-  std::vector<KeptCopy> blocked_;  // By an undecided write of the same value.
-  absl::flat_hash_map<WriteId, KeptCopy> claimed_;
+  std::vector<KeptCopy> blocked_;                   // By an undecided write of the same value.
+  absl::flat_hash_map<WriteId, KeptCopy> claimed_;  // A row's is blank.
+
+  std::vector<WriteId> rows_;  // The last is next. Those that had to wait are listed again.
+  Ticker listings_{100ms};
+  size_t checking_rows_ = 0;
 };
 
 }  // namespace poolkv::owner

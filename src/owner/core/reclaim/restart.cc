@@ -7,7 +7,8 @@ namespace {
 constexpr Duration kTimeToCommit = 1500ms;  // Enough for an election. After it, this is a crash.
 // The other owners hear at their next heartbeats, and then finish the puts that they have begun.
 constexpr Duration kTimeToSpread = protocol::kRenewalInterval * 3 / 2;
-constexpr Duration kTimeToSend = 60ms;  // The longest that frames are held back, and a little.
+constexpr Duration kTimeToSend = 60ms;    // The longest that frames are held back, and a little.
+constexpr Duration kTimeToClose = 400ms;  // A disk that stays open is only in doubt.
 
 }  // namespace
 
@@ -15,13 +16,13 @@ bool Restart::announce() {
   if (is_announced()) {
     return true;
   }
-  if (fleet_.is_heir_to_be() && !fleet_.is_leaving()) {  // It has nothing to tell, or to resign.
+  if (fleet_.is_heir_to_be() && !fleet_.is_stopping()) {  // It has nothing to tell, or to resign.
     stage_ = Stage::kResigned;
     until_ = context_.now;
     return true;
   }
   if (fleet_.find(context_.self) == nullptr || fleet_.kept_pool() == protocol::PoolId{} ||
-      fleet_.is_leaving()) {
+      !fleet_.is_pool_kept() || fleet_.is_stopping()) {
     return false;
   }
   stage_ = Stage::kAnnounced;
@@ -39,7 +40,12 @@ void Restart::step() {
     stage_ = Stage::kResigned;
     until_ = context_.now + kTimeToSend;
     fleet_.resign();
+    disk_.close();
   }
+}
+
+bool Restart::may_stop(Time now) const {
+  return stage_ == Stage::kResigned && now >= until_ + (disk_.is_closing() ? kTimeToClose : 0s);
 }
 
 }  // namespace poolkv::owner

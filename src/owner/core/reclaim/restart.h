@@ -1,6 +1,6 @@
 #pragma once
 
-#include "owner/core/peers/fleet.h"
+#include "owner/core/reclaim/kept_disk.h"
 
 namespace poolkv::owner {
 
@@ -8,20 +8,22 @@ namespace poolkv::owner {
 // is as safe: the steps only spare other hosts a wait, and the masters a repair.
 class Restart {
  public:
-  Restart(const Context& context, Fleet& fleet) : context_(context), fleet_(fleet) {}
+  Restart(const Context& context, Fleet& fleet, KeptDisk& disk)
+      : context_(context), fleet_(fleet), disk_(disk) {}
 
   // False if no successor could reclaim anything. The owner must then drain.
   [[nodiscard]] bool announce();
   void call_off() { stage_ = Stage::kServing; }
   bool is_announced() const { return stage_ != Stage::kServing; }
   void step();
-  bool may_stop(Time now) const { return stage_ == Stage::kResigned && now >= until_; }
+  bool may_stop(Time now) const;
 
  private:
   enum class Stage : uint8_t { kServing, kAnnounced, kCommitted, kResigned };
 
   const Context& context_;
   Fleet& fleet_;
+  KeptDisk& disk_;
   Stage stage_ = Stage::kServing;
   Time until_;  // When the stage ends.
 };

@@ -1,5 +1,7 @@
 #include "owner/core/repair/graceful_stop.h"
 
+#include <ranges>
+
 #include "base/sabotage.h"
 
 namespace poolkv::owner {
@@ -9,7 +11,7 @@ namespace {
 // Notes may be slow or lost, but an owner that answered long ago may have died since.
 constexpr Duration kAnswerGoodFor = protocol::kSilentAfter;
 // So that the questions of a large pool neither hold the core up nor fill a link.
-constexpr size_t kSlotsPerRound = 32768;
+constexpr size_t kPlacesPerRound = 32768;
 // For each partner. Saves wait in the same line there, and a whole fleet may be stopping.
 constexpr size_t kMostBeingVerified = 4;
 
@@ -18,7 +20,6 @@ constexpr size_t kMostBeingVerified = 4;
 void GracefulStop::begin() {
   stage_ = Stage::kStopping;
   began_ = context_.now;
-  fleet_.leave();
 }
 
 void GracefulStop::ask_others() {
@@ -33,22 +34,45 @@ void GracefulStop::ask_others() {
   }
 }
 
+size_t GracefulStop::places() const {
+  const DiskCopies& disk = copies_.disk();
+  const bool has_any = !fleet_.is_shutting_down() || disk.pins_in(DiskStage::kSaved) > 0;
+  return copies_.slot_count() + (has_any ? disk.by_row().size() : 0);
+}
+
+std::optional<GracefulStop::Saved> GracefulStop::saved_at(size_t place) const {
+  const auto if_it_moves = [&](const auto& copy) -> std::optional<Saved> {
+    const protocol::Record record = copy.record();
+    if (!record.pinned && fleet_.is_shutting_down()) {
+      return std::nullopt;
+    }
+    return Saved{record, copies_.has_current_record(copy, began_)};
+  };
+  if (place < copies_.slot_count()) {
+    const Copy& copy = copies_.by_slot()[place];
+    return copy.role == Role::kSaved && !copy.ended ? if_it_moves(copy) : std::nullopt;
+  }
+  const DiskCopy& copy = copies_.disk().by_row()[place - copies_.slot_count()];
+  return copy.is_saved() && !copies_.is_saved_in_memory(copy.row.value.id) ? if_it_moves(copy)
+                                                                           : std::nullopt;
+}
+
 GracefulStop::Questions GracefulStop::next_questions() {
   Questions questions;
-  const size_t end = std::min(copies_.slot_count(), next_slot_ + kSlotsPerRound);
-  for (; next_slot_ < end; ++next_slot_) {
-    const Copy& copy = copies_.by_slot()[next_slot_];
-    for (const Incarnation holder : protocol::named(copy.holders)) {
-      if (copy.role == Role::kSaved && !copy.ended && holder != context_.self) {
+  const size_t end = std::min(places(), next_place_ + kPlacesPerRound);
+  for (; next_place_ < end; ++next_place_) {
+    const protocol::Record record = saved_at(next_place_).value_or(Saved{}).record;
+    for (const Incarnation holder : protocol::named(record.holders)) {
+      if (holder != context_.self) {
         Partner& partner = partners_[holder];
         partner.is_named = true;
-        if (!partner.values.contains(copy.value.id)) {
-          questions[holder].push_back(copy.value.id);
+        if (!partner.values.contains(record.value.id)) {
+          questions[holder].push_back(record.value.id);
         }
       }
     }
   }
-  if (next_slot_ == copies_.slot_count()) {
+  if (next_place_ >= places()) {
     end_lap();
   }
   return questions;
@@ -56,7 +80,7 @@ GracefulStop::Questions GracefulStop::next_questions() {
 
 // To ask a former partner would only make it forget the answers that it has had.
 void GracefulStop::end_lap() {
-  next_slot_ = 0;
+  next_place_ = 0;
   std::erase_if(partners_, [](const auto& entry) { return !entry.second.is_named; });
   for (auto& [incarnation, partner] : partners_) {
     partner.is_named = false;
@@ -100,7 +124,7 @@ void GracefulStop::on_staying(const protocol::Staying& staying) {
   }
   partner.asked_at = std::max(partner.asked_at, staying.asked_at);
   for (const WriteId value : staying.values) {
-    if (copies_.peek(value) != nullptr && partner.values.emplace(value, Word::kHoldsIt).second) {
+    if (saved_value(value) != nullptr && partner.values.emplace(value, Word::kHoldsIt).second) {
       partner.to_verify.push_back(value);
     }
   }
@@ -111,13 +135,13 @@ void GracefulStop::verify_more(Incarnation holder, Partner& partner) {
   while (!partner.to_verify.empty() && partner.being_verified.size() < kMostBeingVerified) {
     const WriteId value = partner.to_verify.front();
     partner.to_verify.pop_front();
-    const Copy* copy = copies_.peek(value);
-    if (copy == nullptr || copy->role != Role::kSaved) {
+    const protocol::Value* saved = saved_value(value);
+    if (saved == nullptr) {
       partner.values.erase(value);
     } else if (!enforced(Safeguard::kVerifyBeforeLeaving)) {
       partner.values[value] = Word::kHasReadIt;
     } else if (partner.being_verified.insert(value).second) {
-      verifier_.verify({copy->value, {holder}},
+      verifier_.verify({*saved, {holder}},
                        std::bind_front(&GracefulStop::on_verified, this, holder, value));
     }
   }
@@ -137,44 +161,69 @@ void GracefulStop::on_verified(Incarnation holder, WriteId value, bool is_good) 
   verify_more(holder, partner);
 }
 
-bool GracefulStop::try_to_go(bool is_overdue) {
-  const auto keeps_it_here = [&](const Copy& copy) {
-    return may_be_last(copy) && (!is_overdue || enforced(Safeguard::kKeepLastCopies));
+bool GracefulStop::may_go(bool is_overdue) const {
+  const auto keeps_it_here = [&](size_t place) {
+    return may_be_last(place) && (!is_overdue || enforced(Safeguard::kKeepLastCopies));
   };
-  if ((is_overdue || is_drained()) && std::ranges::none_of(copies_.by_slot(), keeps_it_here)) {
-    stage_ = Stage::kGone;
+  return (is_overdue || is_drained()) &&
+         std::ranges::none_of(std::views::iota(size_t{0}, places()), keeps_it_here);
+}
+
+size_t GracefulStop::copies_to_move() const {
+  const Space& space = copies_.space();
+  const DiskCopies& disk = copies_.disk();
+  if (fleet_.is_shutting_down()) {
+    return space.count(BlockState::kPinned) + disk.pins_in(DiskStage::kSaved);
   }
-  return stage_ == Stage::kGone;
+  return space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
+         space.count(BlockState::kPending) + disk.count(DiskStage::kSaved);
 }
 
 bool GracefulStop::is_drained() const {
-  const Space& space = copies_.space();
-  const size_t kept = space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
-                      space.count(BlockState::kPending);
   return !fleet_.is_live(context_.self) &&
-         (kept == 0 || fleet_.live_machines() < context_.settings.replicas);
+         (copies_to_move() == 0 || fleet_.live_machines() < context_.settings.replicas);
 }
 
 bool GracefulStop::is_or_may_be_holder() const {
-  return std::ranges::any_of(copies_.by_slot(), [](const Copy& copy) {
-    return !copy.ended && (copy.offers > 0 || copy.role == Role::kSaved);
-  });
+  using enum DiskStage;
+  const auto is_on_disk = [&](DiskStage stage) { return copies_.disk().count(stage) > 0; };
+  return std::ranges::any_of(std::array{kFound, kClaimed, kSaved, kEvicting}, is_on_disk) ||
+         std::ranges::any_of(copies_.by_slot(), [](const Copy& copy) {
+           return !copy.ended && (copy.offers > 0 || copy.role == Role::kSaved);
+         });
 }
 
 size_t GracefulStop::last_copies() const {
-  return std::ranges::count_if(copies_.by_slot(),
-                               [&](const Copy& copy) { return may_be_last(copy); });
+  return std::ranges::count_if(std::views::iota(size_t{0}, places()),
+                               [&](size_t place) { return may_be_last(place); });
 }
 
-bool GracefulStop::may_be_last(const Copy& copy) const {
-  const auto has_it = [&](Incarnation holder) { return can_count_on(holder, copy.value.id); };
-  const auto is_elsewhere = [&] {
+bool GracefulStop::is_offered(size_t place) const {
+  if (place >= copies_.slot_count()) {
+    const DiskCopy& copy = copies_.disk().by_row()[place - copies_.slot_count()];
+    return copy.stage == DiskStage::kClaimed && (copy.row.is_pinned || !fleet_.is_shutting_down());
+  }
+  const Copy& copy = copies_.by_slot()[place];
+  return !copy.ended && copy.offers > 0;
+}
+
+bool GracefulStop::may_be_last(size_t place) const {
+  const auto is_elsewhere = [&](const Saved& saved) {
+    const auto has_it = [&](Incarnation one) { return can_count_on(one, saved.record.value.id); };
     // An old record may name a holder that has been dismissed, and has not heard of that either.
-    return (copies_.has_current_record(copy, began_) ||
-            !enforced(Safeguard::kLeaveOnCurrentRecords)) &&
-           std::ranges::any_of(protocol::named(copy.holders), has_it);
+    return (saved.is_current || !enforced(Safeguard::kLeaveOnCurrentRecords)) &&
+           std::ranges::any_of(protocol::named(saved.record.holders), has_it);
   };
-  return !copy.ended && (copy.offers > 0 || (copy.role == Role::kSaved && !is_elsewhere()));
+  const std::optional<Saved> saved = saved_at(place);
+  return is_offered(place) || (saved && !is_elsewhere(*saved));
+}
+
+const protocol::Value* GracefulStop::saved_value(WriteId value) const {
+  if (copies_.is_saved_in_memory(value)) {
+    return &copies_.peek(value)->value;
+  }
+  const DiskCopy* copy = copies_.disk().find(value);
+  return copy != nullptr && copy->is_saved() ? &copy->row.value : nullptr;
 }
 
 bool GracefulStop::can_count_on(Incarnation holder, WriteId value) const {

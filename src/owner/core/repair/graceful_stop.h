@@ -24,15 +24,17 @@ class GracefulStop {
   GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
       : context_(context), fleet_(fleet), copies_(copies), verifier_(verifier) {}
 
-  // Asks the masters to move this owner's values away.
+  // Once the masters have been asked to move its values away. In a shutdown, only pins count below.
   void begin();
   void ask_others();
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
 
-  // `is_overdue` says that its time for moving values is over. Once this is true the owner must
-  // stop, and it lets no other count on it any more.
-  bool try_to_go(bool is_overdue);
+  // `is_overdue` says that its time for moving values is over.
+  bool may_go(bool is_overdue) const;
+  void go() { stage_ = Stage::kGone; }  // It lets no other count on it any more.
+  bool is_gone() const { return stage_ == Stage::kGone; }
+  size_t copies_to_move() const;  // A value that is in both tiers has two.
   // Whether nothing is saved here any more, or too few machines are left to take more of it.
   bool is_drained() const;
   // Whether any copy is saved here, or has been offered to a write that is undecided.
@@ -51,16 +53,25 @@ class GracefulStop {
     std::deque<WriteId> to_verify;
     absl::flat_hash_set<WriteId> being_verified;
     uint64_t withdrawals = 0;
-    bool is_named = false;  // By some copy, in this lap over the slots.
+    bool is_named = false;  // By some copy, in this lap over the places.
+  };
+  struct Saved {
+    protocol::Record record;
+    bool is_current = false;
   };
   using Questions = std::map<Incarnation, std::vector<WriteId>>;
 
+  // The slots, and then the disk's rows. A value that is saved in memory counts only there.
+  size_t places() const;
+  std::optional<Saved> saved_at(size_t place) const;
   Questions next_questions();
   void end_lap();
   void ask(Incarnation partner, std::span<const WriteId> values);
   void verify_more(Incarnation holder, Partner& partner);
   void on_verified(Incarnation holder, WriteId value, bool is_good);
-  bool may_be_last(const Copy& copy) const;
+  const protocol::Value* saved_value(WriteId value) const;  // Null unless it is saved here.
+  bool is_offered(size_t place) const;
+  bool may_be_last(size_t place) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
 
   const Context& context_;
@@ -71,7 +82,7 @@ class GracefulStop {
   Time began_;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;
-  size_t next_slot_ = 0;
+  size_t next_place_ = 0;
 };
 
 }  // namespace poolkv::owner

@@ -1,0 +1,171 @@
+#include "owner/core/reclaim/kept_disk.h"
+
+#include "base/sabotage.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// Workers wait meanwhile. A larger disk has a longer index to read.
+constexpr Duration kTimeToOpen = 5s;
+constexpr uint64_t kPagesOpenedPerSecond = 128 * kGiB / kDiskPageBytes;
+
+}  // namespace
+
+KeptDisk::KeptDisk(Context& context, MasterLinks& links, Fleet& fleet, DiskCopies& copies,
+                   DiskTier& tier)
+    : context_(context),
+      links_(links),
+      fleet_(fleet),
+      copies_(copies),
+      tier_(tier),
+      stage_(context.drive != nullptr ? Stage::kUnopened : Stage::kUnused),
+      verdict_(context.drive != nullptr ? Verdict::kPending : Verdict::kDrop) {
+  fleet.set_disk_kept(stage_ != Stage::kUnused);
+  // A roll call would count this owner as present before it could object. A kept pool has seen all
+  // that its disk has.
+  links.hold_check_ins(stage_ != Stage::kUnused && !fleet.has_inherited());
+}
+
+void KeptDisk::open() {
+  stage_ = Stage::kOpening;
+  context_.drive->open();
+  usable_by_ =
+      context_.now + kTimeToOpen + std::chrono::seconds(copies_.pages() / kPagesOpenedPerSecond);
+}
+
+void KeptDisk::on_opened(std::optional<DiskContents> contents) {
+  if (contents) {
+    stage_ = Stage::kOpened;
+    label_ = std::move(contents->label);
+    rows_ = std::move(contents->rows);
+    if (label_.id != 0 && !fleet_.has_inherited() && !is_late_) {
+      fleet_.inherit(protocol::PoolId{label_.id}, label_.fleet, label_.observed_commits);
+    }
+  } else {
+    give_up();
+  }
+  links_.hold_check_ins(false);
+}
+
+// Not before this run has registered, so that one which never does leaves the disk as it was.
+void KeptDisk::take_over() {
+  std::vector<DiskRow> rows = std::exchange(rows_, {});
+  if (label_.id != 0 && label_.fleet != links_.fleet_selector().fleet()) {
+    context_.host.on_disk_dropped(
+        "it is of another fleet. It is left as it is, and not used; --fresh would empty it");
+    give_up();
+    return;
+  }
+  if (protocol::PoolId{label_.id} == fleet_.pool()) {
+    copies_.restore(std::move(rows));
+  } else if (!rows.empty()) {
+    context_.host.on_disk_dropped("its owner has run without it since");
+  }
+  is_vouched_for_ = was_closed_by_last_run() || !enforced(Safeguard::kDoubtUnclosedDisk);
+  stage_ = Stage::kTakingOver;
+  sync();
+}
+
+void KeptDisk::give_up() {
+  stage_ = Stage::kUnused;
+  verdict_ = Verdict::kDrop;
+  tier_.give_up();
+  fleet_.set_disk_kept(false);
+}
+
+void KeptDisk::on_synced(DiskResult result) {
+  const bool closes = std::exchange(syncing_, std::nullopt) == Purpose::kToClose;
+  if (result != DiskResult::kDone) {
+    has_failed_ = true;
+    ++context_.counters.disk->errors;
+  }
+  is_closed_ = closes && must_close_ && !has_failed_;
+  if (stage_ == Stage::kTakingOver && has_failed_) {
+    give_up();
+  } else if (stage_ == Stage::kTakingOver) {
+    stage_ = Stage::kOwn;
+    tier_.begin();
+  }
+}
+
+void KeptDisk::poll() {
+  if (stage_ == Stage::kUnopened) {
+    open();
+  }
+  if (stage_ == Stage::kOpening && links_.holds_check_ins() && context_.now >= usable_by_) {
+    is_late_ = true;
+    fleet_.presume_inheritance();
+    links_.hold_check_ins(false);
+  }
+  if (stage_ == Stage::kUnused || fleet_.find(context_.self) == nullptr) {
+    return;
+  }
+  if (stage_ == Stage::kOpened) {
+    take_over();
+  }
+  if (verdict_ != Verdict::kDrop && reviews_.due(context_.now)) {
+    review();
+  }
+  if (stage_ == Stage::kOwn && !syncing_ &&
+      (must_close_ ? is_closing() : syncs_.due(context_.now))) {
+    sync();
+  }
+}
+
+// No timer ends the wait for a disk, which may have last copies. But once every shard has had all
+// its copies, no record names a predecessor any more.
+void KeptDisk::review() {
+  const protocol::KeptPool& pool = *fleet_.find(context_.self)->pool;
+  const bool is_empty = stage_ == Stage::kOwn && copies_.count(DiskStage::kFound) == 0;
+  if (is_empty || pool.awaited.empty()) {
+    verdict_ = Verdict::kDrop;
+    return;
+  }
+  // With each lease it has seen a commit that is later than any that the disk has forgotten.
+  if (stage_ == Stage::kOwn && !is_vouched_for_ && links_.has_every_lease(context_.now)) {
+    is_vouched_for_ = pool.may_reclaim_disk ||
+                      links_.runs().are_most_voters(label_.master_runs, context_.settings.shards);
+    awaits_order_ = !is_vouched_for_;
+  }
+  const bool is_held_up = awaits_order_ || (context_.now >= usable_by_ && !tier_.is_working());
+  if (is_held_up && links_.shards_never_whole() == 0) {
+    verdict_ = Verdict::kDrop;
+  } else if (stage_ == Stage::kOwn && is_vouched_for_) {
+    verdict_ = Verdict::kReclaim;
+  }
+}
+
+// An old copy of a disk may have been closed too.
+bool KeptDisk::was_closed_by_last_run() const {
+  const std::vector<Incarnation>& awaited = fleet_.find(context_.self)->pool->awaited;
+  const bool is_latest = !awaited.empty() && awaited.back() == label_.writer;
+  return label_.is_closed_cleanly && !is_late_ &&
+         (is_latest || !enforced(Safeguard::kDoubtOldDisk));
+}
+
+void KeptDisk::sync() {
+  const bool is_in_doubt =
+      !is_vouched_for_ && copies_.count(DiskStage::kFound) > 0 && enforced(Safeguard::kKeepDoubt);
+  const bool is_exact = !is_in_doubt && !has_failed_;
+  label_ = {.id = raw(fleet_.pool()),
+            .fleet = links_.fleet_selector().fleet(),
+            .writer = context_.self,
+            .observed_commits = links_.observed_commits(),
+            .is_closed_cleanly = must_close_ && is_exact,
+            .master_runs = is_exact ? links_.runs().latest() : label_.master_runs};
+  syncing_ = must_close_ ? Purpose::kToClose : Purpose::kRoutine;
+  context_.drive->sync({}, label_);
+}
+
+bool KeptDisk::outlives_run() const {
+  const protocol::Member* self = fleet_.find(context_.self);
+  return stage_ == Stage::kOwn && !has_failed_ && self != nullptr &&
+         self->pool->last_id == fleet_.pool();
+}
+
+bool KeptDisk::is_closing() const {
+  return must_close_ && stage_ == Stage::kOwn && !is_closed_ && !has_failed_;
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "base/ticker.h"
+#include "owner/core/disk/disk_tier.h"
+#include "owner/core/peers/fleet.h"
+
+namespace poolkv::owner {
+
+// Passes the disk from one run to the next: it takes it over, keeps its label current, and closes
+// it. spec/disk.pml checks its rules.
+//
+// A kept pool's table is exact at every instruction. A disk that was not closed may have forgotten
+// its last moments, and so have the row of a value whose end its owner had heard of. That does no
+// harm unless the masters have forgotten it too. Until that is ruled out, the disk is *in doubt*.
+class KeptDisk {
+ public:
+  // What is to become of the rows that earlier runs have left.
+  enum class Verdict : uint8_t { kPending, kReclaim, kDrop };
+
+  KeptDisk(Context& context, MasterLinks& links, Fleet& fleet, DiskCopies& copies, DiskTier& tier);
+
+  void on_opened(std::optional<DiskContents> contents);
+  void on_synced(DiskResult result);
+  void poll();
+
+  Verdict verdict() const { return verdict_; }
+  bool awaits_order() const { return awaits_order_ && verdict_ == Verdict::kPending; }
+  // Whether a successor could reclaim what is written now.
+  bool outlives_run() const;
+
+  // Once the owner heeds no master any more; and if it does so again after all.
+  void close() { must_close_ = true; }
+  void reopen() { must_close_ = is_closed_ = false; }
+  bool is_closing() const;
+  bool is_closed() const { return is_closed_; }  // All that was written is durable.
+
+ private:
+  enum class Stage : uint8_t { kUnopened, kOpening, kOpened, kTakingOver, kOwn, kUnused };
+  enum class Purpose : uint8_t { kRoutine, kToClose };
+
+  void open();
+  void take_over();
+  void give_up();
+  void review();
+  bool was_closed_by_last_run() const;
+  void sync();
+
+  Context& context_;
+  MasterLinks& links_;
+  Fleet& fleet_;
+  DiskCopies& copies_;
+  DiskTier& tier_;
+
+  Stage stage_;
+  DiskLabel label_;            // As found, and then as last written.
+  std::vector<DiskRow> rows_;  // Until it is taken over.
+  Time usable_by_;
+  bool is_late_ = false;  // The masters were never told what it has seen.
+
+  Ticker reviews_{25ms};
+  Verdict verdict_;
+  bool is_vouched_for_ = false;
+  bool awaits_order_ = false;
+
+  Ticker syncs_{1s};  // A power cut may take so much of the latest writes.
+  std::optional<Purpose> syncing_;
+  bool has_failed_ = false;  // No later sync makes up for one that has.
+  bool must_close_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,294 @@
+// What a disk gives back to its owner's successor, and how an owner stops with one.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class DiskRestarts : public testing::Test {
+ protected:
+  static constexpr uint32_t kSize = 32 * kKiB;
+  static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
+
+  // Of two owners each holds every value, and the first one's copies cannot be repaired elsewhere.
+  explicit DiskRestarts(size_t owners = 2, bool has_keepers = false)
+      : rig_(owners, 2s, has_keepers, 4 * Rig::kPoolBytes) {}
+
+  static Digest key(uint64_t number) { return {number << 54, number}; }
+
+  void put_more(uint64_t count, bool pin = false) {
+    for (; count > 0; --count) {
+      protocol::Commit request = rig_.reserve(key(++last_), kSize).value();
+      request.pin = pin;
+      ASSERT_TRUE(rig_.call(0, request));
+      rig_.pass(10ms);
+    }
+    rig_.pass(1s);
+  }
+
+  uint64_t count_readable(size_t host = 0) {
+    uint64_t count = 0;
+    for (uint64_t number = 1; number <= last_; ++number) {
+      const protocol::Read read{
+          .deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key(number)}};
+      const auto done = std::get<protocol::ReadDone>(rig_.call(host, read).value());
+      count += is_leased(done.results.at(0).status) ? 1 : 0;
+    }
+    return count;
+  }
+
+  template <class Condition>
+  bool within(Duration span, Condition condition) {
+    for (const Time end = rig_.now() + span; rig_.now() < end; rig_.pass(50ms)) {
+      if (condition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool goes(size_t host, Duration span = 5s, bool is_overdue = false) {
+    rig_.owner(host).leave();
+    return within(span, [&] { return rig_.owner(host).try_to_go(is_overdue, rig_.now()); });
+  }
+
+  bool finishes(size_t host) {
+    return within(5s, [&] { return status(host).member.pool->awaited.empty(); });
+  }
+
+  // As if the masters had restarted since the disk's last sync.
+  void restart_after_roll_call(size_t host) {
+    rig_.drive(host).label().master_runs = {protocol::MasterRun{1}};
+    rig_.restart(host, {});
+  }
+
+  void order(protocol::Action action, const std::string& name = "") {
+    constexpr LinkId kOperator{99};
+    rig_.frontend().on_link_up(kOperator, protocol::Party::kOperator, "tool", kNewestFormat);
+    const protocol::ToMaster order = protocol::Order{action, name};
+    ASSERT_TRUE(rig_.frontend().on_batch(kOperator, encode(order, kNewestFormat), rig_.now()));
+    rig_.pass(500ms);
+  }
+
+  void write_nothing_more() {
+    rig_.owner(0).set_disk_write_limit(1);
+    rig_.owner(1).set_disk_write_limit(1);
+  }
+
+  protocol::OwnerStatus status(size_t host) {
+    return rig_.master().status(rig_.now()).owners.at(host);
+  }
+  protocol::OwnerReport report(size_t host = 0) { return rig_.owner(host).report(rig_.now()); }
+
+  Rig rig_;
+  uint64_t last_ = 0;
+};
+
+TEST_F(DiskRestarts, AllOwnersShutDownAndEveryValueComesBack) {
+  put_more(2 * kInAPool);
+  put_more(4, /*pin=*/true);
+  write_nothing_more();
+  put_more(8);
+  ASSERT_EQ(rig_.drive(0).row_of(key(last_)), nullptr);
+  ASSERT_TRUE(goes(0) && goes(1));
+
+  restart_after_roll_call(0);
+  restart_after_roll_call(1);
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  const uint64_t pulls = rig_.pulls();
+  EXPECT_EQ(count_readable(0) + count_readable(1), 2 * last_);
+  EXPECT_EQ(rig_.pulls(), pulls);
+}
+
+TEST_F(DiskRestarts, AfterACrashTheRecordsDecide) {
+  put_more(4);
+  const MemoryDrive before = rig_.drive(0);
+  ASSERT_TRUE(rig_.call(0, protocol::Erase{{}, rig_.now() + 5s, {key(1)}}));
+  rig_.drive(0) = before;
+  rig_.restart(0);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(rig_.drive(0).row_of(key(1)), nullptr);
+  EXPECT_EQ(*report().reclaimed_copies, status(1).copies);
+  EXPECT_EQ(count_readable(), 3);
+}
+
+TEST_F(DiskRestarts, ADamagedPinIsNotClaimed) {
+  put_more(2, /*pin=*/true);
+  rig_.drive(0).damage(rig_.drive(0).row_of(key(1))->value.id);
+  rig_.restart(0);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(*report().reclaimed_copies, status(1).copies - 1);
+}
+
+TEST_F(DiskRestarts, AnHeirHasSeenWhatItsPredecessorHas) {
+  put_more(1);
+  rig_.drive(0).label().observed_commits.at(1).term = Term{77};
+  rig_.restart(0);
+  EXPECT_EQ(rig_.owner(0).links().observed_commits().at(1).term, Term{77});
+}
+
+TEST_F(DiskRestarts, AnUnclosedDiskWaitsForTheOrderThroughEveryRestart) {
+  put_more(4);
+  restart_after_roll_call(0);
+  EXPECT_FALSE(finishes(0));
+  rig_.restart(0);
+  EXPECT_FALSE(finishes(0));
+  ASSERT_TRUE(goes(0));
+  rig_.restart(0);
+  EXPECT_FALSE(finishes(0));
+  EXPECT_TRUE(*report().awaits_order);
+  EXPECT_EQ(count_readable(), 4) << "from the other holder";
+  EXPECT_EQ(status(0).copies, 0);
+
+  order(protocol::Action::kReclaimDisks);
+  EXPECT_TRUE(finishes(0));
+  EXPECT_EQ(*report().reclaimed_copies, status(1).copies);
+}
+
+TEST_F(DiskRestarts, AnOldCopyOfAClosedDiskWaitsToo) {
+  ASSERT_TRUE(goes(0));
+  const MemoryDrive old = rig_.drive(0);
+  rig_.restart(0);
+  ASSERT_TRUE(finishes(0) && goes(0));
+  rig_.drive(0) = old;
+  restart_after_roll_call(0);
+  EXPECT_FALSE(finishes(0));
+  EXPECT_TRUE(*report().awaits_order);
+}
+
+TEST_F(DiskRestarts, NobodyWaitsForADiskWhoseValuesHaveAllBeenRepaired) {
+  put_more(4);
+  restart_after_roll_call(0);
+  rig_.pass(protocol::kRepairAfterRestart);
+  EXPECT_TRUE(finishes(0));
+  EXPECT_FALSE(*report().awaits_order);
+  EXPECT_EQ(*report().reclaimed_copies, 0);
+}
+
+TEST_F(DiskRestarts, LastCopiesOutlastADiskThatIsSlowToOpen) {
+  put_more(4, /*pin=*/true);
+  ASSERT_TRUE(goes(1) && goes(0));
+  rig_.drive(1).label() = {};
+  rig_.restart(1);
+  rig_.drive(0).set_hanging(true);
+  rig_.restart(0);
+  rig_.pass(2s);
+  EXPECT_TRUE(rig_.put_and_get());
+  EXPECT_FALSE(finishes(0));
+
+  rig_.drive(0).set_hanging(false);
+  EXPECT_TRUE(finishes(0));
+  EXPECT_EQ(count_readable(), 4);
+}
+
+TEST_F(DiskRestarts, TheDiskOfARemovedOwnerIsEmptied) {
+  put_more(4);
+  order(protocol::Action::kRemoveOwner, status(0).member.identity.name);
+  rig_.restart(0);
+  rig_.pass(1s);
+  EXPECT_EQ(rig_.owner(0).copies().disk().count(owner::DiskStage::kFound), 0);
+  EXPECT_EQ(*report().reclaimed_copies, 0);
+}
+
+class DiskRestartsWithKeepers : public DiskRestarts {
+ protected:
+  DiskRestartsWithKeepers() : DiskRestarts(2, /*has_keepers=*/true) {}
+};
+
+TEST_F(DiskRestartsWithKeepers, BothTiersComeBack) {
+  put_more(2 * kInAPool);
+  const WriteId in_both = rig_.drive(0).row_of(key(last_))->value.id;
+  write_nothing_more();
+  put_more(8);
+  const uint64_t on_disk = report().disk->copies;
+  ASSERT_TRUE(rig_.owner(0).announce_restart(rig_.now()));
+  ASSERT_TRUE(within(2s, [&] { return rig_.owner(0).may_stop_for_restart(rig_.now()); }));
+
+  restart_after_roll_call(0);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(*report().reclaimed_copies, status(1).copies);
+  EXPECT_GE(report().disk->copies, on_disk);
+  EXPECT_LE(report().disk->written_bytes, 8 * kSize);
+  const owner::Copies& copies = rig_.owner(0).copies();
+  EXPECT_TRUE(copies.is_on_disk(in_both) && copies.is_saved_in_memory(in_both));
+}
+
+class Shutdowns : public DiskRestarts {
+ protected:
+  Shutdowns() : DiskRestarts(3) {}
+};
+
+TEST_F(Shutdowns, OnlyPinsMoveAway) {
+  put_more(16);
+  const uint64_t unpinned = status(0).copies;
+  put_more(16, /*pin=*/true);
+  ASSERT_GT(status(0).copies, unpinned);
+  rig_.set_latency(1, 500ms);
+  rig_.set_latency(2, 500ms);
+  ASSERT_TRUE(goes(0, 20s));
+  EXPECT_EQ(status(0).copies, unpinned);
+  rig_.pass(30s);
+  EXPECT_EQ(status(0).copies, unpinned) << "it is awaited";
+}
+
+TEST_F(Shutdowns, OnlyPinsKeepAnOwnerWithoutMasters) {
+  put_more(1, /*pin=*/true);
+  const size_t without = report(1).pinned_bytes == 0 ? 1 : 2;
+  rig_.set_sure(false);
+  rig_.set_full(true);
+  EXPECT_TRUE(goes(without));
+  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+}
+
+TEST_F(Shutdowns, AllIsDrainedFromADiskThatCannotBeClosed) {
+  put_more(16);
+  rig_.drive(0).set_hanging(true);
+  ASSERT_TRUE(goes(0, 30s));
+  EXPECT_EQ(report().saved_bytes + report().disk->copies, 0);
+}
+
+TEST_F(Shutdowns, AllIsDrainedFromADiskThatFails) {
+  write_nothing_more();
+  put_more(16);
+  rig_.drive(0).set_failing(true);
+  ASSERT_TRUE(goes(0, 30s));
+  EXPECT_EQ(report().saved_bytes + report().disk->copies, 0);
+}
+
+TEST_F(Shutdowns, AnOrderedDrainWaitsForWhatIsOnlyOnTheDisk) {
+  put_more(2 * kInAPool);
+  ASSERT_TRUE(goes(0));
+  rig_.restart(0);
+  ASSERT_TRUE(finishes(0));
+  rig_.set_latency(1, 600ms);
+  rig_.set_latency(2, 600ms);
+  order(protocol::Action::kDrainOwner, status(0).member.identity.name);
+  EXPECT_FALSE(report().is_spent);
+  ASSERT_TRUE(goes(0, 120s));
+  EXPECT_EQ(report().saved_bytes + report().disk->copies, 0);
+}
+
+TEST(MasterRuns, CountOnlyIfTheyAreMostVotersOfEveryGroup) {
+  using protocol::MasterRun;
+  owner::MasterRuns runs;
+  // Of four masters, the first three vote in the root, and the last three in the shard.
+  for (uint64_t master = 1; master <= 4; ++master) {
+    protocol::CheckInReply reply{.disk = MasterId{master}, .run = MasterRun{master}};
+    if (master < 4) {
+      reply.standings.push_back({.group = kRootGroup, .voters = 3});
+    }
+    if (master > 1) {
+      reply.standings.push_back({.group = GroupId{1}, .voters = 3});
+    }
+    runs.on_answer(LinkId{master}, reply);
+  }
+  EXPECT_FALSE(runs.are_most_voters({{MasterRun{1}, MasterRun{2}}}, 1));
+  EXPECT_TRUE(runs.are_most_voters({{MasterRun{2}, MasterRun{3}}}, 1));
+  runs.on_link_down(LinkId{2});
+  EXPECT_FALSE(runs.are_most_voters({{MasterRun{2}, MasterRun{3}}}, 1));
+  EXPECT_TRUE(runs.are_most_voters(runs.latest(), 1));
+}
+
+}  // namespace
+}  // namespace poolkv
