@@ -44,6 +44,17 @@ The order holds for the heirs that have registered, and ends with their incarnat
 | A signal of its own | Neither systemd nor Kubernetes knows whether a machine will return. |
 | **Drain the pins, and write out the rest** | Chosen. To the masters it is a drain that skips what is not pinned, followed by the wait of an announced restart. |
 
+`bench/python/all_killed.py --owners 8 --pool-mib 48 --disk-mib 384` offers the disks 95% of their size in blocks of 64 KiB, with R = 2. It stops each owner in turn and then the masters, starts them all, and checks every byte.
+On three cores of a busy machine:
+
+| `--pinned`, of the pools | Pins read again | Other values read again, of about 22,500 |
+|---|---|---|
+| None | | 100, 100, 100% |
+| 10% | All 512, in each run | 95.9, 97.2, 95.8% |
+
+That loss is the price of draining pins: we take it that each move evicts a value from a full disk, and most pins move several times.
+With 30% pinned, the sixth owner did not go within the script's minute, which is also its `--drain-timeout`. The last two pools cannot hold all those pins. Owners that are stopped together move hardly any.
+
 ## What needed care
 
 - **A disk that is slow to open.** Workers cannot wait for it for ever, but a run that registers without its pool's id ends the wait for its last copies. So it registers with the id that the root has, and finds out later.

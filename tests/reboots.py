@@ -38,10 +38,10 @@ def put_on_disks(fleet: Cluster, values: Iterable[tuple[str, bytes]]) -> None:
             wait_until(lambda: written() >= due, f"{key} is on the disks")  # noqa: B023
 
 
-def shut_down(owners: list[Node]) -> None:
-    for owner in owners:
-        os.kill(owner.pid, signal.SIGTERM)
-    assert not any(owner.exit_status() for owner in owners)
+def shut_down(nodes: list[Node]) -> None:
+    for node in nodes:
+        os.kill(node.pid, signal.SIGTERM)
+    assert not any(node.exit_status() for node in nodes)
 
 
 def cut_power(fleet: Cluster, nodes: list[Node]) -> None:
