@@ -8,6 +8,7 @@ namespace poolkv::sim {
 
 const World& Simulation::run_with_backups() {
   watch_saved_copies();
+  operator_.let_owners_reclaim_disks();
   await([this] { return what_is_unhealed(); });
   if (masters_.size() == 1 && world_.chance(0.3)) {
     grow_to(3);  // So the backups have change ids of their own.
@@ -16,7 +17,11 @@ const World& Simulation::run_with_backups() {
   if (world_.chance(0.3)) {
     take_back_elections();
   }
-  world_.chance(0.2) ? excuse_the_witnesses() : go_on_and_back();
+  if (cluster_.has_disks && world_.chance(0.4)) {
+    forget_a_delete_everywhere();
+  } else {
+    world_.chance(0.2) ? excuse_the_witnesses() : go_on_and_back();
+  }
   world_.run_for(1s);
   set_traffic(false);
   await([this] { return what_is_unhealed(); });
@@ -41,6 +46,9 @@ void Simulation::go_on_and_back() {
     restart(add_owner(listed_owners));  // So that the true history keeps some workers.
   }
   work_for(world_.between(1s, 2s));
+  if (cluster_.has_disks) {
+    world_.run_for(1500ms);  // So that they too have what their owners have seen.
+  }
 
   set_traffic(true);
   world_.run_for(world_.between(0ms, 100ms));
@@ -138,7 +146,7 @@ void Simulation::grow_to(size_t count) {
 }
 
 // Up to half of the owners forget all in a restart, and any number of new ones come. Those that
-// keep their pools may all restart.
+// keep their pools, or have disks, may all restart.
 void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
   std::vector<OwnerProcess*> owners = cluster_.owners;
   for (OwnerProcess* owner : std::span(owners).first(world_.random.below(owners.size() / 2 + 1))) {
@@ -148,6 +156,12 @@ void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
   if (cluster_.keeps_pools) {
     std::ranges::for_each(owners, &Process::kill);
     std::ranges::for_each(owners, &Process::start);
+  }
+  for (OwnerProcess* owner : owners) {
+    if (owner->drive() != nullptr && world_.chance(0.8)) {
+      owner->lose_power();
+      owner->start();
+    }
   }
   while (world_.chance(0.4)) {
     owners.insert(owners.begin(), &add_owner(owners_.size()));

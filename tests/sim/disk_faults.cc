@@ -69,6 +69,11 @@ void Nemesis::swap_drive(OwnerProcess& owner) {
   if (is_only_the_label) {
     image.damage_label();
   }
+  // The owners of a former fleet's disks answer no roll call, which needs most of them.
+  if (image.label.fleet != cluster_.oracle.fleet() &&
+      (&owner != cluster_.owners.front() || cluster_.owners.size() < 3)) {
+    image = {};
+  }
   owner.drive()->replace(image);
   undo_later((is_only_the_label ? "a damaged label" : "an old disk of " + source.name()) + " on " +
                  owner.name(),

@@ -24,6 +24,11 @@ std::vector<uint32_t> pages_of(const owner::DiskRow& row) {
   return pages;
 }
 
+bool lies_within(const owner::DiskRow& row, uint32_t pages) {
+  return raw(row.id) < pages &&
+         std::ranges::all_of(pages_of(row), [&](uint32_t page) { return page < pages; });
+}
+
 owner::DiskHash hash_of(WriteId value, ByteSpan bytes) {
   return {value.sequence, uint64_t{raw(value.writer)} << 32 | crc32c(bytes)};
 }
@@ -31,9 +36,7 @@ owner::DiskHash hash_of(WriteId value, ByteSpan bytes) {
 owner::DiskContents DiskImage::contents() const {
   std::map<uint64_t, const owner::DiskRow*, std::greater<>> newest_first;
   for (const auto& [id, written] : rows) {
-    const auto is_within = [&](uint32_t page) { return page < pages.size(); };
-    if (written.label_id == label.id && is_within(raw(id)) &&
-        std::ranges::all_of(pages_of(written.row), is_within)) {
+    if (written.label_id == label.id) {
       newest_first[written.sequence] = &written.row;
     }
   }
@@ -59,6 +62,11 @@ Bytes DiskImage::bytes_of(const owner::DiskRow& row) const {
 
 bool DiskImage::is_intact(const owner::DiskRow& row) const {
   return hash_of(row.value.id, bytes_of(row)) == row.hash;
+}
+
+void DiskImage::resize(uint32_t count) {
+  pages.resize(count);
+  std::erase_if(rows, [&](const auto& entry) { return !lies_within(entry.second.row, count); });
 }
 
 void DiskImage::damage_label() {

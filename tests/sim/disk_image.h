@@ -9,6 +9,7 @@
 namespace poolkv::sim {
 
 std::vector<uint32_t> pages_of(const owner::DiskRow& row);
+bool lies_within(const owner::DiskRow& row, uint32_t pages);
 // Stands for the real hash. No two values of one run have the same checksum.
 owner::DiskHash hash_of(WriteId value, ByteSpan bytes);
 
@@ -30,6 +31,7 @@ struct DiskImage {
   bool is_intact(const owner::DiskRow& row) const;
 
   void set_label(const owner::DiskLabel& next) { label_before = std::exchange(label, next); }
+  void resize(uint32_t count);
   void damage_label();
   void flip_bit(uint32_t page, World& world);
   // As a power loss does: of the changes up to `later`, any are kept, lost or torn.

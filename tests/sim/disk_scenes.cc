@@ -6,6 +6,13 @@ namespace poolkv::sim {
 
 using owner::DiskCopy;
 
+// Unless they are all roomy, a disk may be smaller than its pool, or missing.
+void Simulation::give_disk(OwnerProcess& owner) {
+  if (has_roomy_disks_ || &owner == &owners_.front() || world_.chance(0.8)) {
+    owner.add_drive(((has_roomy_disks_ ? 500 : 32) + world_.random.below(400)) * kKiB);
+  }
+}
+
 // Pools then hold only a part of the values, and the rest lie on the disks.
 void Simulation::fill_disks() {
   await([this] { return what_is_unhealed(); });
@@ -19,8 +26,7 @@ void Simulation::fill_disks() {
 
 std::string Simulation::what_ails_the_disk_of(OwnerProcess& owner) {
   const OwnerDrive* drive = owner.drive();
-  if (drive == nullptr ||
-      owner.core().report(owner.clock()).disk->state == protocol::DiskState::kUnusable) {
+  if (!owner.uses_its_disk()) {
     return "";
   }
   const owner::DiskCopies& disk = owner.core().copies().disk();
@@ -52,6 +58,130 @@ void Simulation::outlast_a_hung_disk() {
   world_.run_for(200ms);
   set_traffic(false);
   await([this] { return what_is_unhealed(); });
+}
+
+// In order, which leaves every value on a disk; or by a power cut, which leaves those that were
+// synced. The masters may go too.
+void Simulation::reboot_all_machines() {
+  await([this] {
+    const auto is_unknown = [&](const OwnerProcess& owner) {
+      return owner.uses_its_disk() &&
+             raw(oracle_.pool_of(owner.incarnation())) != owner.drive()->image().label.id;
+    };
+    return std::ranges::any_of(owners_, is_unknown) ? "the root does not know every disk" : "";
+  });
+  std::map<Incarnation, const OwnerDrive*> drives;
+  for (const OwnerProcess& owner : owners_) {
+    if (owner.uses_its_disk()) {
+      drives[owner.incarnation()] = owner.drive();
+    }
+  }
+  set_traffic(true);
+  world_.run_for(world_.between(0ms, 1500ms));
+  if (can_shut_down_all() && world_.chance(0.7)) {
+    shut_down_all();
+  }
+  std::set<WriteId> lasting;
+  oracle_.for_each_record([&](const protocol::Record& record) {
+    for (const Incarnation holder : protocol::named(record.holders)) {
+      if (drives.contains(holder) && drives[holder]->keeps(record.value.id)) {
+        lasting.insert(record.value.id);
+      }
+    }
+  });
+  oracle_.forbid_losses(lasting);
+  world_.log("every owner's machine is off");
+  std::ranges::for_each(owners_, &OwnerProcess::lose_power);
+  if (world_.chance(0.5)) {
+    copy_disks(/*stops_them=*/true);
+  }
+  for (OwnerProcess& owner : owners_) {
+    world_.run_for(world_.between(0ms, 500ms));
+    owner.start();
+  }
+  work_for(500ms);
+  oracle_.forbid_losses({});
+}
+
+bool Simulation::can_shut_down_all() const {
+  return has_roomy_disks_ && std::ranges::all_of(owners_, &OwnerProcess::uses_its_disk);
+}
+
+void Simulation::shut_down_all() {
+  world_.log("shutting all owners down");
+  for (OwnerProcess& owner : owners_) {
+    owner.after(0ms, [&owner] { owner.core().leave(); });
+  }
+  world_.run_for(1ms);
+  await([this] {
+    for (OwnerProcess& owner : owners_) {
+      if (owner.is_running() && lets_go(owner)) {
+        owner.lose_power();
+      }
+    }
+    return std::ranges::any_of(owners_, &Process::is_running) ? "a shutdown has not ended" : "";
+  });
+}
+
+bool Simulation::leaves_on_disk(const OwnerProcess& owner, const protocol::Value& value) const {
+  return owner.drive() != nullptr &&
+         (owner.drive()->keeps(value.id) || oracle_.was_harmed_on_disk(owner.name(), value));
+}
+
+// The masters come back on backups, and each owner's disk has lost the delete too: to a power cut,
+// or by being an old copy. So no witness is left, and only the owners' doubt keeps the value away.
+void Simulation::forget_a_delete_everywhere() {
+  const Digest& key = keys_.hot.front();
+  Worker& worker = workers_.front();
+  worker.put({key}, /*pin=*/world_.chance(0.3), false, kCalmTimeout);
+  await_success(worker, "a put");
+  std::vector<DiskImage> old_copies;
+  if (can_shut_down_all() && world_.chance(0.5)) {
+    shut_down_all();
+    for (OwnerProcess& owner : owners_) {
+      old_copies.push_back(owner.drive()->image());
+      owner.start();
+    }
+    await([this] { return what_is_unhealed(); });
+  }
+  world_.run_for(3s);
+  WriteId value;
+  oracle_.for_each_record(
+      [&](const auto& record) { value = record.value.key == key ? record.value.id : value; });
+  const Disks backups = copy_disks(/*stops_them=*/false);
+  worker.erase({key}, kCalmTimeout);
+  await_success(worker, "a delete");
+
+  world_.log("fault: the power fails, and the backups are restored");
+  std::ranges::for_each(owners_, &OwnerProcess::lose_power);
+  for (size_t index = 0; index < old_copies.size(); ++index) {
+    owners_[index].drive()->replace(old_copies[index]);
+  }
+  put_in(backups, /*are_astray=*/true);
+  do {
+    for (OwnerProcess& owner : owners_) {
+      world_.chance(0.5) ? owner.lose_power() : owner.kill();
+      owner.set_astray(true);
+      owner.start();
+    }
+    require_no_holder_for(world_.between(0s, 5s), value);
+  } while (world_.chance(0.6));
+
+  std::ranges::for_each(owners_, &OwnerProcess::kill_with_pool);
+  operator_.format();
+  for (OwnerProcess& owner : owners_) {
+    owner.set_astray(false);
+    owner.start();
+  }
+}
+
+void Simulation::require_no_holder_for(Duration span, WriteId value) {
+  const auto holds_it = [&](OwnerProcess& owner) {
+    const DiskCopy* copy = owner.core().copies().disk().find(value);
+    return copy != nullptr && copy->is_saved();
+  };
+  world_.require(!world_.run_until([&] { return std::ranges::any_of(owners_, holds_it); }, span),
+                 "a value that was deleted has come back from a disk");
 }
 
 }  // namespace poolkv::sim

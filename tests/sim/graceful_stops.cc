@@ -3,7 +3,8 @@
 
 namespace poolkv::sim {
 
-// The last owner may evict what it has no room for, but no value may leave with the others.
+// The last owner may evict what it has no room for, but no value may leave with the others. Their
+// disks may keep those that are not pinned.
 void Simulation::drain_all_but_one() {
   world_.log("draining all owners but one");
   const auto leaving = std::span(cluster_.owners).first(owners_.size() - 1);
@@ -12,17 +13,26 @@ void Simulation::drain_all_but_one() {
   }
   world_.run_for(1ms);
   const bool is_overdue = world_.chance(0.5);  // As with a --drain-timeout of zero.
-  await([&]() -> std::string {
+  const auto who_stays = [&]() -> std::string {
     for (OwnerProcess* owner : leaving) {
       if (owner->is_running() && owner->core().try_to_go(is_overdue, owner->clock())) {
         owner->kill();
       }
     }
     return std::ranges::any_of(leaving, &OwnerProcess::is_running) ? "a drain has not ended" : "";
-  });
+  };
+  // The last owner takes no value that a disk on its own machine is awaited with.
+  if (cluster_.has_disks && owners_.front().machine() == owners_.back().machine()) {
+    world_.run_until([&] { return who_stays().empty(); }, protocol::kRepairAfterRestart);
+  }
+  await(who_stays);
   world_.run_for(100ms);  // For the evictions that they had asked for.
   oracle_.for_each_record([&](const protocol::Record& record) {
-    world_.require(protocol::names(record.holders, owners_.back().incarnation()),
+    const auto keeps_it = [&](const OwnerProcess* owner) {
+      return !record.pinned && leaves_on_disk(*owner, record.value);
+    };
+    world_.require(protocol::names(record.holders, owners_.back().incarnation()) ||
+                       std::ranges::any_of(leaving, keeps_it),
                    "a drain took the last copy of " + to_hex(record.value.key));
   });
   std::ranges::for_each(leaving, &Process::start_if_dead);
@@ -80,8 +90,9 @@ bool Simulation::lets_go(OwnerProcess& leaver) {
         keepers.push_back(owner);
       }
     }
-    world_.require(keepers.size() != 1 || keepers.front() != &leaver,
-                   leaver.name() + " goes with the last good copy of " + to_hex(record.value.key));
+    world_.require(
+        keepers.size() != 1 || keepers.front() != &leaver || leaves_on_disk(leaver, record.value),
+        leaver.name() + " goes with the last good copy of " + to_hex(record.value.key));
   });
   return true;
 }

@@ -20,16 +20,22 @@ Keeper::Pool Keeper::hand_over() {
   }
   world_.require(table_.empty() || is_damaged_, "a table that nothing had harmed was refused");
   drop_pool();
-  id_ = protocol::PoolId{world_.random.next() | 1};
   memory_ = std::make_shared<MemoryPool>(pool_bytes_, shards_);
   table_.resize(CopyTable::bytes_for(pool::slot_limit(pool_bytes_)));
-  return {memory_, CopyTable::create(table_, pool_bytes_, raw(id_))};
+  return {memory_, CopyTable::create(table_, pool_bytes_, world_.random.next() | 1)};
+}
+
+// An owner may have given it that of its disk.
+protocol::PoolId Keeper::pool_id() const {
+  Bytes copy = is_damaged_ ? Bytes() : table_;
+  const Result<CopyTable> table = CopyTable::open(copy);
+  return protocol::PoolId{table ? table->id() : 0};
 }
 
 void Keeper::drop_pool() {
-  id_ = {};
   table_.clear();
   is_damaged_ = false;
+  runs_.clear();
   writers_.clear();
 }
 

@@ -27,7 +27,10 @@ class Keeper {
   void drop_pool();
   void damage_table();
 
-  protocol::PoolId pool_id() const { return is_damaged_ ? protocol::PoolId{} : id_; }
+  protocol::PoolId pool_id() const;
+  // A new pool may have the id of an earlier one, by way of the disk.
+  void on_registered(Incarnation run) { runs_.insert(run); }
+  bool is_pool_of(Incarnation run) const { return runs_.contains(run); }
   // Whether the latest run has found a copy with that checksum, and other bytes.
   bool handed_over_rot(uint32_t checksum) const { return rotten_.contains(checksum); }
 
@@ -40,10 +43,10 @@ class Keeper {
   uint64_t pool_bytes_;
   uint16_t shards_;
 
-  protocol::PoolId id_{};
   std::shared_ptr<MemoryPool> memory_;
   Bytes table_;
   bool is_damaged_ = false;
+  std::set<Incarnation> runs_;
   std::set<WorkerId> writers_;
   std::set<uint32_t> rotten_;
 };

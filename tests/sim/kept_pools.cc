@@ -139,8 +139,7 @@ bool Oracle::is_kept(Incarnation holder, const protocol::Value& value) const {
     return was_removed({fleet(), run}) || may_lack({fleet(), run}, value);
   };
   return !runs.empty() && fleet_.find(runs.back()) != nullptr &&
-         pool_at_(identity_of(holder).name) == pool_of(holder) &&
-         std::ranges::none_of(runs, is_excused);
+         pool_at_(holder) == pool_of(holder) && std::ranges::none_of(runs, is_excused);
 }
 
 void Oracle::on_reclaimed(const master::Inherit& claim, Incarnation predecessor,

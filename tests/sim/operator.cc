@@ -3,6 +3,7 @@
 #include "consensus/recovery/format.h"
 #include "master/core/membership/bootstrap.h"
 #include "newest_format.h"
+#include "sim/owner_process.h"
 
 namespace poolkv::sim {
 
@@ -89,6 +90,15 @@ void Operator::format(Format fleets) {
 void Operator::look_after_retired_disks() {
   wipe_retired_disk();
   world_.after(world_.between(500ms, 2s), [this] { look_after_retired_disks(); });
+}
+
+void Operator::let_owners_reclaim_disks() {
+  if (std::ranges::any_of(cluster_.owners, &OwnerProcess::awaits_order)) {
+    order(protocol::Action::kReclaimDisks, "");
+  }
+  if (cluster_.has_disks) {
+    world_.after(world_.between(200ms, 3s), [this] { let_owners_reclaim_disks(); });
+  }
 }
 
 void Operator::wipe_retired_disk() {

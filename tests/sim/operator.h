@@ -32,6 +32,8 @@ class Operator {
 
   // From now on, and as the status asks. The fleet must get over everything else by itself.
   void look_after_retired_disks();
+  // Likewise. The operator knows which history is false, and gives no such order for that.
+  void let_owners_reclaim_disks();
 
  private:
   void wipe_retired_disk();

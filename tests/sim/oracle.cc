@@ -71,7 +71,7 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
     }
     for (const protocol::Member& member : facts.members) {
       identities_[member.incarnation] = member.identity;
-      pools_[member.incarnation] = member.pool->id;
+      pools_[member.incarnation] = member.pool->last_id;
     }
     if (effect.fenced) {
       fences_[effect.fenced->incarnation] = index;
@@ -182,6 +182,8 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
     };
     world_.require(std::ranges::none_of(named(effect.ended->holders), keeps_it),
                    "a value was given up while a kept pool had it");
+    world_.require(!lasting_.contains(effect.ended->value.id),
+                   "a value was given up while a disk had it");
   } else {
     world_.require(deletes_.insert(effect.decided.id).second, "a delete applied twice");
   }

@@ -28,7 +28,7 @@ class Oracle {
 
   using IsGone = std::function<bool(Incarnation)>;  // Whether its process has ended.
 
-  using PoolAt = std::function<protocol::PoolId(const std::string& owner)>;  // What is kept there.
+  using PoolAt = std::function<protocol::PoolId(Incarnation)>;  // Zero unless it is still kept.
 
   Oracle(World& world, size_t replicas, IsGone is_gone, PoolAt pool_at)
       : world_(world),
@@ -88,6 +88,7 @@ class Oracle {
 
   protocol::PoolId pool_of(Incarnation owner) const;  // By the root's latest word.
   void forbid_repairs(std::set<WriteId> values) { unmovable_ = std::move(values); }
+  void forbid_losses(std::set<WriteId> values) { lasting_ = std::move(values); }
 
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
   // What an operation that starts now must not go behind.
@@ -170,6 +171,7 @@ class Oracle {
   std::map<Incarnation, protocol::OwnerIdentity> identities_;
   std::map<Incarnation, protocol::PoolId> pools_;
   std::set<WriteId> unmovable_;
+  std::set<WriteId> lasting_;
   std::set<Member> removed_;
   std::map<Incarnation, LogIndex> fences_;
   std::set<MasterId> retired_;

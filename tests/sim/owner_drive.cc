@@ -31,6 +31,15 @@ OwnerDrive::OwnerDrive(Cluster& cluster, OwnerProcess& owner, uint64_t bytes)
   replace({});
 }
 
+bool OwnerDrive::keeps(WriteId value) const {
+  return std::ranges::any_of(durable_.rows, [&](const auto& entry) {
+    const auto& [label_id, sequence, row] = entry.second;
+    return row.value.id == value && label_id == durable_.label.id && durable_.is_intact(row) &&
+           !clears_.contains(row.id) && image_.rows.contains(row.id) &&
+           image_.rows.at(row.id).sequence == sequence;
+  });
+}
+
 void OwnerDrive::on_kill() {
   under_way_.clear();
   clears_.clear();
@@ -44,9 +53,11 @@ void OwnerDrive::lose_power() {
 }
 
 void OwnerDrive::replace(const DiskImage& image) {
+  excuse_all();
   image_ = image;
-  image_.pages.resize(pages_);
+  image_.resize(pages_);
   durable_ = image_;
+  excuse_all();
 }
 
 void OwnerDrive::flip_a_bit() {
@@ -69,6 +80,10 @@ void OwnerDrive::excuse(const std::function<bool(const DiskRow&)>& is_harmed) {
   tell(under_way_);
 }
 
+void OwnerDrive::excuse_all() {
+  excuse([](const DiskRow& /*row*/) { return true; });
+}
+
 // An owner may give up what is asked of a disk that hangs, but no pin.
 void OwnerDrive::excuse_while_overdue(DiskOpId id) {
   if (under_way_.contains(id)) {
@@ -79,6 +94,7 @@ void OwnerDrive::excuse_while_overdue(DiskOpId id) {
 
 void OwnerDrive::open() {
   step([this] {
+    excuse([&](const DiskRow& row) { return faults.is_unusable || !image_.is_intact(row); });
     owner_.core().on_disk_opened(
         faults.is_unusable ? std::nullopt : std::optional(image_.contents()), owner_.clock());
   });
@@ -212,11 +228,9 @@ void OwnerDrive::begin(DiskOpId id, const Operation& operation) {
     world_.require(!(operation.is_write || other.is_write) || !overlap(operation.row, other.row),
                    "a disk's page or row was written while another operation used it");
   }
-  const std::vector<uint32_t> pages = pages_of(operation.row);
-  const auto is_within = [&](uint32_t page) { return page < pages_; };
-  world_.require(pages.size() == owner::disk_pages_for(operation.row.value.size) &&
-                     operation.row.runs.size() <= owner::kMostRunsPerValue &&
-                     is_within(raw(operation.row.id)) && std::ranges::all_of(pages, is_within),
+  const DiskRow& row = operation.row;
+  world_.require(pages_of(row).size() == owner::disk_pages_for(row.value.size) &&
+                     row.runs.size() <= owner::kMostRunsPerValue && lies_within(row, pages_),
                  "a row does not fit its value, or its disk");
   under_way_[id] = operation;
   owner_.after(kSoonestHang, [this, id] { excuse_while_overdue(id); });
@@ -234,6 +248,9 @@ void OwnerDrive::end(DiskOpId id, DiskResult result) {
     owner::DiskCompletion completion{id, result};
     if (id == sync_) {
       sync_.reset();
+      if (result != DiskResult::kDone && !has_synced_) {
+        excuse_all();  // The owner does without such a disk.
+      }
       has_synced_ |= result == DiskResult::kDone;
     } else if (const Operation operation = under_way_.extract(id).mapped();
                result == DiskResult::kDone) {

@@ -24,8 +24,8 @@ class OwnerDrive : public owner::Drive {
 
   uint32_t pages() const override { return pages_; }
   const DiskImage& image() const { return image_; }
-  const DiskImage& durable_image() const { return durable_; }
-  bool is_idle() const { return under_way_.empty() && clears_.empty(); }
+  // Whether its row and its bytes would outlast any power loss.
+  bool keeps(WriteId value) const;
 
   void on_kill();
   // These two only while the owner is down.
@@ -49,7 +49,9 @@ class OwnerDrive : public owner::Drive {
   void clear(owner::DiskRowId row) override;
   void abandon(owner::DiskOpId id) override;
 
+  // Tells the oracle of the copies that the owner may give up.
   void excuse(const std::function<bool(const owner::DiskRow&)>& is_harmed);
+  void excuse_all();
   void excuse_while_overdue(owner::DiskOpId id);
   void begin(owner::DiskOpId id, const Operation& operation);
   // After some time, and not while the disk hangs.

@@ -34,6 +34,10 @@ uint64_t OwnerProcess::saved_bytes() const {
   return bytes;
 }
 
+bool OwnerProcess::uses_its_disk() const {
+  return drive_ && core_->report(clock()).disk->state != protocol::DiskState::kUnusable;
+}
+
 bool OwnerProcess::has(const protocol::Value& value) const {
   if (const owner::Copies& copies = core_->copies();
       copies.is_on_disk(value.id) && drive_->image().is_intact(copies.disk().find(value.id)->row)) {
@@ -307,6 +311,7 @@ void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what
 
 void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
   member_ = {fleet_id(settings), incarnation};
+  keeper_.on_registered(incarnation);
   world_.log(name() + " is incarnation " + std::to_string(raw(incarnation)));
 }
 

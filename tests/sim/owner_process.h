@@ -67,6 +67,10 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
 
   void add_drive(uint64_t bytes) { drive_ = std::make_unique<OwnerDrive>(cluster_, *this, bytes); }
   OwnerDrive* drive() const { return drive_.get(); }  // Null if it has none.
+  bool uses_its_disk() const;
+  bool awaits_order() const {
+    return incarnation() != Incarnation{} && *core_->report(clock()).awaits_order;
+  }
 
   // A worker's socket. It must have been attached in this run.
   void attach(WorkerId worker, Receive receive, Borrow borrow) {

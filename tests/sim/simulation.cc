@@ -53,12 +53,15 @@ Simulation::Simulation(uint64_t seed, bool verbose, const Kind& kind)
       oracle_(
           world_, settings_.replicas,
           [this](Incarnation owner) { return running_as(owner) == nullptr; },
-          [this](const std::string& owner) {
-            return std::ranges::find(owners_, owner, &Process::name)->keeper().pool_id();
+          [this](Incarnation run) {
+            const Keeper& keeper =
+                std::ranges::find(owners_, oracle_.identity_of(run).name, &Process::name)->keeper();
+            return keeper.is_pool_of(run) ? keeper.pool_id() : protocol::PoolId{};
           }) {
   world_.verbose = verbose;
   cluster_.keeps_pools = kind.keeps_pools;
   cluster_.has_disks = kind.has_disks;
+  has_roomy_disks_ = kind.has_disks && world_.chance(0.5);
   // Some of these fleets stay under one leader, and the others outgrow it as their owners join.
   cluster_.spread_from = seed % 4 == 0 ? 4 + world_.random.below(3) : 0;
   if (kind.is_for_backups) {
@@ -82,6 +85,7 @@ const World& Simulation::run() {
   watch_fences();
   count_quorum_reads();
   operator_.look_after_retired_disks();
+  operator_.let_owners_reclaim_disks();
   if (cluster_.has_disks && world_.chance(0.8)) {
     fill_disks();
   }
@@ -108,6 +112,9 @@ const World& Simulation::run() {
   }
   if (cluster_.has_disks && world_.chance(0.2)) {
     outlast_a_hung_disk();
+  }
+  if (cluster_.has_disks && world_.chance(0.5)) {
+    reboot_all_machines();
   }
   if (world_.chance(0.25)) {
     drain_all_but_one();
@@ -176,8 +183,8 @@ OwnerProcess& Simulation::add_owner(size_t machine) {
   if (cluster_.zones > 0) {
     owner.set_zone("zone " + std::to_string(machine % cluster_.zones));
   }
-  if (cluster_.has_disks && (owners_.size() == 1 || world_.chance(0.9))) {
-    owner.add_drive((32 + world_.random.below(world_.chance(0.5) ? 300 : 900)) * kKiB);
+  if (cluster_.has_disks) {
+    give_disk(owner);
   }
   owner.start();
   workers_.emplace_back(cluster_, owner, keys_);

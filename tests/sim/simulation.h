@@ -79,9 +79,16 @@ class Simulation {
   void crash_all_owners();
 
   // disk_scenes.cc
+  void give_disk(OwnerProcess& owner);
   void fill_disks();
   std::string what_ails_the_disk_of(OwnerProcess& owner);
   void outlast_a_hung_disk();
+  void reboot_all_machines();
+  bool can_shut_down_all() const;
+  void shut_down_all();
+  bool leaves_on_disk(const OwnerProcess& owner, const protocol::Value& value) const;
+  void forget_a_delete_everywhere();
+  void require_no_holder_for(Duration span, WriteId value);
 
   // power_cuts.cc
   void cut_the_power();
@@ -131,6 +138,7 @@ class Simulation {
   Cluster cluster_{world_, network_, oracle_, settings_};
   std::deque<MasterProcess> masters_;
   std::deque<OwnerProcess> owners_;
+  bool has_roomy_disks_ = false;
   Worker::Keys keys_;
   std::deque<Worker> workers_;
   std::deque<Worker> readers_;  // Those that make an overload.
