@@ -103,8 +103,12 @@ void Simulation::reboot_all_machines() {
   oracle_.forbid_losses({});
 }
 
+// An owner that cannot leave all on its disk drains instead, and must then stay for its last
+// copies.
 bool Simulation::can_shut_down_all() const {
-  return has_roomy_disks_ && std::ranges::all_of(owners_, &OwnerProcess::uses_its_disk);
+  return has_roomy_disks_ && std::ranges::all_of(owners_, [](const OwnerProcess& owner) {
+           return owner.uses_its_disk() && !owner.drive()->has_failed_a_sync();
+         });
 }
 
 void Simulation::shut_down_all() {
@@ -115,7 +119,7 @@ void Simulation::shut_down_all() {
   world_.run_for(1ms);
   await([this] {
     for (OwnerProcess& owner : owners_) {
-      if (owner.is_running() && lets_go(owner)) {
+      if (owner.is_running() && lets_go(owner, /*must_move_pins=*/false)) {
         owner.lose_power();
       }
     }

@@ -67,7 +67,9 @@ void Simulation::stop_an_owner_among_mishaps() {
   world_.after(world_.between(0s, 3s), [this] { network_.heal(); });
   const Duration end = world_.now() + 3s;
   world_.run_for(1ms);
-  world_.run_until([&] { return lets_go(leaver); }, 2900ms);
+  const bool has_taker = std::ranges::any_of(
+      others, [&](const OwnerProcess* other) { return other != &drained && other->is_running(); });
+  world_.run_until([&] { return lets_go(leaver, has_taker); }, 2900ms);
   leaver.kill();
   world_.run_for(end - world_.now());
   for (OwnerProcess& owner : owners_) {
@@ -79,7 +81,7 @@ void Simulation::stop_an_owner_among_mishaps() {
   await([this] { return what_is_unhealed(); });
 }
 
-bool Simulation::lets_go(OwnerProcess& leaver) {
+bool Simulation::lets_go(OwnerProcess& leaver, bool must_move_pins) {
   if (!leaver.core().try_to_go(/*is_overdue=*/true, leaver.clock())) {
     return false;
   }
@@ -90,9 +92,9 @@ bool Simulation::lets_go(OwnerProcess& leaver) {
         keepers.push_back(owner);
       }
     }
-    world_.require(
-        keepers.size() != 1 || keepers.front() != &leaver || leaves_on_disk(leaver, record.value),
-        leaver.name() + " goes with the last good copy of " + to_hex(record.value.key));
+    world_.require(keepers.size() != 1 || keepers.front() != &leaver ||
+                       (leaves_on_disk(leaver, record.value) && !(record.pinned && must_move_pins)),
+                   leaver.name() + " goes with the last good copy of " + to_hex(record.value.key));
   });
   return true;
 }

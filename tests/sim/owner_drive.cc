@@ -44,7 +44,7 @@ void OwnerDrive::on_kill() {
   under_way_.clear();
   clears_.clear();
   sync_.reset();
-  has_synced_ = false;
+  has_synced_ = has_failed_a_sync_ = false;
 }
 
 void OwnerDrive::lose_power() {
@@ -251,7 +251,7 @@ void OwnerDrive::end(DiskOpId id, DiskResult result) {
       if (result != DiskResult::kDone && !has_synced_) {
         excuse_all();  // The owner does without such a disk.
       }
-      has_synced_ |= result == DiskResult::kDone;
+      (result == DiskResult::kDone ? has_synced_ : has_failed_a_sync_) = true;
     } else if (const Operation operation = under_way_.extract(id).mapped();
                result == DiskResult::kDone) {
       completion.hash = operation.row.hash;

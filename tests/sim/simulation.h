@@ -71,7 +71,7 @@ class Simulation {
   // graceful_stops.cc
   void drain_all_but_one();
   void stop_an_owner_among_mishaps();
-  bool lets_go(OwnerProcess& leaver);
+  bool lets_go(OwnerProcess& leaver, bool must_move_pins);
 
   // kept_pools.cc
   void restart_with_pools();
