@@ -171,6 +171,7 @@ void check_members(const FleetStatus& status, Problems& found) {
   std::vector<std::string> silent;
   std::vector<std::string> restarting;
   std::vector<std::string> reclaiming;
+  std::vector<std::string> in_doubt;
   std::set<std::string> machines;
   for (const OwnerStatus& owner : status.owners) {
     if (owner.member.state == OwnerState::kSilent) {
@@ -181,7 +182,7 @@ void check_members(const FleetStatus& status, Problems& found) {
       machines.insert(owner.member.identity.machine);
     }
     if (is_present(owner) && !owner.member.pool->awaited.empty()) {
-      reclaiming.push_back(owner.member.identity.name);
+      (*owner.report.awaits_order ? in_doubt : reclaiming).push_back(owner.member.identity.name);
     }
   }
   name_some("silent owners", silent, found);
@@ -190,7 +191,7 @@ void check_members(const FleetStatus& status, Problems& found) {
   name_some(
       "owners whose disks were not closed, and wait for `poolkv reclaim-disks` (run it unless "
       "masters were restored from backups)",
-      status.owners_awaiting_order(), found);
+      in_doubt, found);
   name_some("owners of another fleet", status.foreign_owners, found);
   name_some("owners that have not managed to join", status.joining_owners, found);
   if (machines.size() < status.settings.replicas) {
@@ -246,16 +247,6 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
 }
 
 }  // namespace
-
-std::vector<std::string> FleetStatus::owners_awaiting_order() const {
-  std::vector<std::string> names;
-  for (const OwnerStatus& owner : owners) {
-    if (is_present(owner) && *owner.report.awaits_order) {
-      names.push_back(owner.member.identity.name);
-    }
-  }
-  return names;
-}
 
 std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
   if (masters.empty()) {

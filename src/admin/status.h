@@ -80,7 +80,6 @@ struct FleetStatus {
   std::vector<std::string> problems(Duration proof_within = 1h) const;
   // Risks that may last, or be meant. The fleet is healthy despite them, so nothing waits for them.
   std::vector<std::string> warnings() const;
-  std::vector<std::string> owners_awaiting_order() const;  // To reclaim their disks.
 };
 
 inline bool is_present(const protocol::OwnerStatus& owner) {

@@ -75,15 +75,17 @@ Result<> order_to_reclaim(const admin::Access& access, Duration patience) {
   if (!status) {
     return status.error();
   }
-  const std::vector<std::string> waiting = status->owners_awaiting_order();
-  if (waiting.empty() && status->is_complete()) {
+  // Not by their reports, which a new leader of the root has yet to hear.
+  const size_t heirs = std::ranges::count_if(status->owners, protocol::is_reclaiming,
+                                             &protocol::OwnerStatus::member);
+  if (heirs == 0 && status->is_complete()) {
     fmt::print("No owner waits for this order.\n");
     return {};
   }
   Result<> given = admin::give_order(access, {protocol::Action::kReclaimDisks}, patience);
   if (given) {
     fmt::print("{} owners reclaim their disks. One that starts later needs the order again.\n",
-               waiting.size());
+               heirs);
   }
   return given;
 }

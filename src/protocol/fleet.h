@@ -103,6 +103,10 @@ inline bool takes_copies(const Member& member) {
   return state_as_holder(member) == OwnerState::kLive;
 }
 
+inline bool is_reclaiming(const Member& member) {
+  return !member.pool->awaited.empty() && member.state != OwnerState::kRemoved;
+}
+
 struct MasterInfo {
   MasterId id{};  // The disk that has the name now.
   std::string name;

@@ -12,7 +12,7 @@ from reboots import (
     start_with_disks,
 )
 
-from harness import KIB, Cluster, Node, metric, payload, put_eventually
+from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
 
 VALUES = {f"value/{number}": payload(number, 1 + number * 7919) for number in range(24)}
 PINS = {f"pin/{number}": payload(-number, 64 * KIB) for number in range(12)}
@@ -72,7 +72,7 @@ def test_a_power_cut_needs_an_order_only_if_it_takes_the_masters_too(start_clust
     cut_power(fleet, fleet.owners + fleet.masters)
     boot(fleet.owners + fleet.masters)
     await_call_for_order(fleet)
-    assert any("`poolkv reclaim-disks`" in problem for problem in fleet.status()["problems"])
+    wait_until(lambda: "`poolkv reclaim-disks`" in str(fleet.status()["problems"]), "it is advised")
     assert "2 owners reclaim" in fleet.tool("reclaim-disks")
     fleet.tool("wait")
     assert contents(fleet.owners[1], VALUES) == VALUES

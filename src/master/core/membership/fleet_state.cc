@@ -342,7 +342,7 @@ std::string FleetState::set_quotas(const protocol::Order& order) {
 
 void FleetState::let_heirs_reclaim_disks() {
   for (Member& member : facts_.members) {
-    if (!member.pool->awaited.empty() && member.state != OwnerState::kRemoved) {
+    if (is_reclaiming(member)) {
       member.pool->may_reclaim_disk = true;
       member.changed_at = facts_.version;
     }
