@@ -56,6 +56,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void tell(Event event);
   // Carries out what has been told. Once for many events, so that they share frames.
   void act();
+  void act_for_reads();
 
   // With a delay, it is a restart if the keeper still runs by then.
   void on_stop_signal(Duration delay);
@@ -140,7 +141,15 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   std::unique_ptr<transfer::TcpTransport> transport_;
 
-  std::mutex mutex_;
+  struct TrialMutex : std::mutex {
+    void lock() {
+      if (try_lock()) return;
+      for (const Time until = Clock::now() + 60us; trial('l') && Clock::now() < until;) {
+        if (try_lock()) return;
+      }
+      std::mutex::lock();
+    }
+  } mutex_;
   Owner core_;
   uint64_t polls_ = 0;
   bool has_lent_ = false;  // Since the last poll.

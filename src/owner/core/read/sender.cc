@@ -2,6 +2,7 @@
 
 #include "base/sabotage.h"
 
+#include "base/trial.h"
 namespace poolkv::owner {
 
 namespace {
@@ -86,7 +87,8 @@ void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
   }
   DirectReader& reader =
       direct_readers_.try_emplace(route.value, DirectReader{route.reader}).first->second;
-  if (reader.owner != route.reader) {
+  if (reader.owner != route.reader && !trial('k')) {
+    trial_mark('C');
     ++context_.counters.capped_pulls;
     context_.transport.decline(id);
     return;
