@@ -4,7 +4,6 @@
 
 #include "bench/common/payload.h"
 
-#include "base/trial.h"
 namespace poolkv::bench {
 namespace {
 
@@ -155,10 +154,8 @@ Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room, size
     buffers.push_back({room.subspan(buffers.size() * block.size, block.size)});
   }
   const Time start = Clock::now();
-  trial_mark('B');
   const Result<std::vector<size_t>> sizes =
       clients_[host].restore_into(keys, buffers, kLongestRestore);
-  trial_mark('E', room.size(), keys.size());
   const Duration wait = Clock::now() - start;
   if (!sizes || sizes->size() < blocks.size()) {
     return sizes ? came_back_short() : sizes.error();

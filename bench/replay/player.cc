@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "base/scheduling.h"
 #include "bench/common/payload.h"
 
-#include "base/trial.h"
 namespace poolkv::bench {
 namespace {
 
@@ -95,12 +93,8 @@ bool Player::read(const Cue& cue) {
   }
   const bool prefix = request.op == Op::kRestore;
   const bool has_looked_up = !request.looks_up_first || look_up(cue, batch);
-  trial_mark('B');
-  trial_slice(trial('c') ? 400us : 0us, Waking::kAtOnce);
   Reading reading = session_.read(batch.keys, batch.largest_sizes, prefix);
-  trial_mark('E', reading.values.size() * batch.sizes[0], batch.keys.size());
   outcome.read = cue.waited();
-  trial_slice(0us, Waking::kAtOnce);
   outcome.phases = reading.phases;
   outcome.local_hits = reading.local_values;
 

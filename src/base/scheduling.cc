@@ -7,7 +7,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <utility>
 
 #include "base/scramble.h"
 
@@ -62,28 +61,6 @@ void keep_apart() {
     }
   }
   sched_setaffinity(0, sizeof cores, &cores);
-}
-
-void trial_place() {
-  static std::atomic<unsigned> turns = 0;
-  thread_local const uint64_t turn = scramble(getpid()) + turns++;
-  thread_local int state = 0;
-  const bool together = trial('g'), one = trial('o');
-  if (std::exchange(state, together + 2 * one) == together + 2 * one) return;
-  cpu_set_t cores = cores_of_process();
-  const unsigned each = one ? 2 : 4, groups = CPU_COUNT(&cores) / each;
-  if (groups < 2) return use_all_cores();
-  for (unsigned core = 0, place = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && (together ? place++ / each : place++) % groups != turn % groups) {
-      CPU_CLR(core, &cores);
-    }
-  }
-  sched_setaffinity(0, sizeof cores, &cores);
-}
-
-void trial_slice(Duration slice, Waking waking) {
-  thread_local std::pair<Duration, Waking> state;
-  if (std::exchange(state, {slice, waking}) != std::pair(slice, waking)) set_time_slice(slice, waking);
 }
 
 void use_all_cores() {

@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 
-#include "base/trial.h"
 namespace poolkv {
 
 // For a thread whose work is brief, and that somebody always waits for.
@@ -24,8 +23,6 @@ void set_time_slice(Duration slice, Waking waking = Waking::kAtOnce);
 // process's cores, and the next to others. In a virtual machine, Linux would otherwise queue them
 // on the cores that are awake, while most stay idle: see journal/waiting-for-cores.md.
 void keep_apart();
-void trial_place();
-void trial_slice(Duration slice, Waking waking);
 // For a thread that one of those may have started.
 void use_all_cores();
 

@@ -88,10 +88,6 @@ void Mailboxes::hang_up(uint32_t mailbox) {
   }
 }
 
-bool Mailboxes::has_news(uint32_t mailbox) const {
-  return at(mailbox).state != kEmpty;
-}
-
 bool Mailboxes::is_answered(uint32_t mailbox) const {
   const uint32_t state = at(mailbox).state;
   return state != kEmpty && state != kHasArrivals;

@@ -37,7 +37,6 @@ class Mailboxes {
   void empty(uint32_t mailbox);
   // Ends the wait for a reply that will not come.
   void hang_up(uint32_t mailbox);
-  bool has_news(uint32_t mailbox) const;  // Arrivals, or the answer.
   bool is_answered(uint32_t mailbox) const;  // Or hung up.
   // True once that is so. A signal ends the wait early, and so do new arrivals.
   bool wait(uint32_t mailbox, Duration longest) const;

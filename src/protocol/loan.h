@@ -12,7 +12,6 @@
 #include "base/format.h"
 #include "base/sabotage.h"
 
-#include "base/trial.h"
 namespace poolkv::protocol {
 
 enum class LoanId : uint64_t {};  // One link, lent once.
@@ -22,7 +21,7 @@ inline constexpr size_t kMostStreams = 24;
 // Over how many links, and threads, to spread a read. With n the work takes bytes / n, and each
 // costs wake-ups at both ends, so the best n grows as the square root of the bytes.
 inline size_t streams_for(uint64_t bytes) {
-  const double kCostOfAStream = (trial('m') ? 128 : trial('f') ? 1024 : 384) * kKiB;
+  constexpr double kCostOfAStream = 384 * kKiB;
   const double best = std::sqrt(static_cast<double>(bytes) / kCostOfAStream);
   return std::clamp<size_t>(static_cast<size_t>(best), 1, kMostStreams);
 }

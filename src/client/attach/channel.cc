@@ -25,16 +25,8 @@ bool Call::is_answered() const {
   return channel_ == nullptr || channel_->mailboxes_.is_answered(mailbox_);
 }
 
-bool Call::has_news() const {
-  return channel_ == nullptr || channel_->mailboxes_.has_news(mailbox_);
-}
-
 std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
   std::vector<uint16_t> arrived;
-  if (trial('p') && spin_until([&] {
-    return channel_->mailboxes_.wait(mailbox_, 0s) ||
-           !(arrived = channel_->mailboxes_.take_arrivals(mailbox_)).empty();
-  }, 600us)) return arrived;
   deadline.wait([&](Duration longest) {
     return channel_->mailboxes_.wait(mailbox_, longest) ||
            !(arrived = channel_->mailboxes_.take_arrivals(mailbox_)).empty();
@@ -45,7 +37,7 @@ std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
 void Call::poll() {
   static PollBudget budget;  // Of the whole process, whose cores these are.
   polled_at_ = Clock::now();
-  if (channel_->answers_soon_ && !trial('q')) {
+  if (channel_->answers_soon_) {
     budget.poll([this] { return channel_->mailboxes_.wait(mailbox_, 0s); },
                 *polled_at_ + PollBudget::kLongestPoll);
   }

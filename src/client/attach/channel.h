@@ -12,7 +12,6 @@
 #include "client/threads.h"
 #include "pool/mailboxes.h"
 
-#include "base/trial.h"
 namespace poolkv::client {
 
 class Channel;
@@ -44,7 +43,6 @@ class Call {
 
   protocol::RequestId id() const { return id_; }
   bool is_answered() const;
-  bool has_news() const;  // So `await_arrivals` would not wait.
   // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
   std::vector<uint16_t> await_arrivals(Deadline& deadline);
 
@@ -72,7 +70,6 @@ class Channel {
     }
     request.id = *id;
     request.deadline = deadline.for_owner();
-    if (std::is_same_v<Request, protocol::Read>) trial_mark('S', request.deadline.time_since_epoch().count());
     return send(*id, std::move(request), deadline);
   }
 

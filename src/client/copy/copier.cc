@@ -5,7 +5,6 @@
 #include "client/copy/scatter.h"
 #include "client/errors.h"
 
-#include "base/trial.h"
 namespace poolkv::client {
 namespace {
 
@@ -168,15 +167,14 @@ void Copier::fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks) {
     }
   }
   const Time began = Clock::now();
-  if (!links.empty()) trial_mark('W', links.size());
   const size_t threads = std::max(protocol::streams_for(remote_bytes + bytes_in(chunks)),
                                   std::min(links.size(), remote_bytes / kBytesWorthAThread));
   connection_.copy_threads().run(links.size() + chunks.size(), threads, deadline_,
-                                 [&](size_t task, CopyThreads::Permit& permit) -> std::optional<CopyThreads::Pause> {
+                                 [&](size_t task, CopyThreads::Permit& permit) {
                                    if (task < links.size()) {
-                                     return links[task].first->drain(links[task].second, permit);
+                                     links[task].first->drain(links[task].second, permit);
                                    } else {
-                                     copy_chunk(chunks[task - links.size()], permit); return std::nullopt;
+                                     copy_chunk(chunks[task - links.size()], permit);
                                    }
                                  });
   std::ranges::for_each(reads, &DirectRead::judge);

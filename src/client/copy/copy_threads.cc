@@ -1,8 +1,5 @@
 #include "client/copy/copy_threads.h"
 
-#include <sys/epoll.h>
-#include <sys/eventfd.h>
-#include <map>
 #include "base/checksum.h"
 #include "base/scheduling.h"
 #include "client/copy/checked_copy.h"
@@ -51,78 +48,15 @@ size_t bytes_in(std::span<const Chunk> chunks) {
   return bytes;
 }
 
-struct CopyThreads::Paused {
-  explicit Paused(size_t count) : unfinished(count) {
-    epoll_event event{.events = EPOLLIN, .data = {.u64 = SIZE_MAX}};
-    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, bell.get(), &event);
-  }
-  void add(size_t index, Pause pause) {
-    {
-      const std::lock_guard lock(mutex);
-      until[index] = pause.until;
-      size = until.size();
-    }
-    epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = index}};
-    if (epoll_ctl(epoll.get(), EPOLL_CTL_ADD, pause.input, &event) != 0) {
-      epoll_ctl(epoll.get(), EPOLL_CTL_MOD, pause.input, &event);
-    }
-  }
-  void notice(int timeout_ms) {
-    if (epoll_event event; epoll_wait(epoll.get(), &event, 1, timeout_ms) == 1) {
-      const std::lock_guard lock(mutex);
-      if (const auto found = until.find(uint64_t{event.data.u64}); found != until.end()) found->second = {};
-    }
-  }
-  std::optional<size_t> take_due() {
-    const std::lock_guard lock(mutex);
-    for (const auto [index, time] : until) {
-      if (time <= Clock::now()) {
-        until.erase(index);
-        size = until.size();
-        return index;
-      }
-    }
-    return std::nullopt;
-  }
-  std::optional<size_t> take() {
-    if (size == 0) return std::nullopt;
-    if (auto index = take_due()) return index;
-    notice(0);
-    return take_due();
-  }
-  Duration left() {
-    const std::lock_guard lock(mutex);
-    Duration least = 5ms;
-    for (const auto [index, time] : until) least = std::clamp(time - Clock::now(), Duration(), least);
-    return least;
-  }
-
-  Fd epoll{epoll_create1(EPOLL_CLOEXEC)};
-  Fd bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-  std::mutex mutex;
-  std::map<size_t, Time> until;
-  std::atomic<size_t> size = 0, sleepers = 0, unfinished;
-  bool is_dismissed = false;
-};
-
 void CopyThreads::Job::work(Deadline* deadline) {
   Permit permit(until, deadline);
   // A helper that is out of time must leave the next task to the caller.
   while (!permit.is_over() && (deadline != nullptr || Clock::now() < permit.until())) {
-    const auto resumed = paused ? paused->take() : std::nullopt;
-    const size_t index = resumed ? *resumed : next++;
+    const size_t index = next++;
     if (index >= count) {
       return;
     }
-    std::optional<Pause> pause = task(index, permit);
-    if (paused) {
-      pause ? paused->add(index, *pause) : void(--paused->unfinished);
-      continue;
-    }
-    for (; pause; pause = task(index, permit)) {
-      pollfd input{pause->input, POLLIN, 0};
-      await_ready({&input, 1}, std::max(pause->until - Clock::now(), Duration()));
-    }
+    task(index, permit);
   }
 }
 
@@ -147,16 +81,8 @@ void CopyThreads::run(size_t count, size_t threads, Deadline& deadline, const Ta
   // Also if an Interruptible throws.
   const auto end = [this](Job* shared) { dismiss(*shared); };
   const std::unique_ptr<Job, decltype(end)> invitation(&job, end);
-  if (trial('d')) job.paused = std::make_shared<Paused>(count);
   invite(job);
   job.work(&deadline);
-  while (job.paused && job.paused->unfinished > 0 && !deadline.has_passed()) {
-    Paused& paused = *job.paused;
-    if (paused.size == 0 && spin_until([&] { return paused.unfinished == 0; }, kLongestChunk)) break;
-    std::array<pollfd, 1> inputs{{{paused.epoll.get(), POLLIN, 0}}};
-    await_ready(inputs, paused.left());
-    job.work(&deadline);
-  }
   job.next = count;
   if (!spin_until([&] { return job.helpers == 0; }, kLongestChunk)) {
     deadline.wait([&](Duration longest) { return await_helpers(job, longest); });
@@ -165,7 +91,7 @@ void CopyThreads::run(size_t count, size_t threads, Deadline& deadline, const Ta
 
 void CopyThreads::copy(std::span<Chunk> chunks, Deadline& deadline) {
   run(chunks.size(), protocol::streams_for(bytes_in(chunks)), deadline,
-      [&](size_t index, Permit& permit) { copy_chunk(chunks[index], permit); return std::nullopt; });
+      [&](size_t index, Permit& permit) { copy_chunk(chunks[index], permit); });
 }
 
 void CopyThreads::invite(Job& job) {
@@ -179,7 +105,7 @@ void CopyThreads::call_helpers(std::unique_lock<std::mutex> lock) {
   for (const Job* job : jobs_) {
     vacancies += job->vacancies;
   }
-  const size_t to_call = std::min(trial('w') ? 24 : kCalledByEach, vacancies - std::min(vacancies, called_));
+  const size_t to_call = std::min(kCalledByEach, vacancies - std::min(vacancies, called_));
   while (asleep_ < to_call && add_thread(lock)) {
   }
   const size_t to_wake = std::min(to_call, asleep_);
@@ -219,9 +145,6 @@ void CopyThreads::dismiss(Job& job) {
   job.until = Time();
   std::unique_lock lock(mutex_);
   std::erase(jobs_, &job);
-  if (job.paused) {
-    job.paused->is_dismissed = true;
-  }
   helper_left_.wait(lock, [&] { return job.helpers == 0; });
 }
 
@@ -243,41 +166,17 @@ void CopyThreads::serve() {
       jobs_.erase(jobs_.begin());
     }
     call_helpers(std::move(lock));
-    const std::shared_ptr<Paused> paused = job.paused;
-    bool is_last = false;
-    for (;;) {
-      {
-        const BufferLoan::Scope under_loan(job.loan);
-        job.work(nullptr);
-      }
-      lock = std::unique_lock(mutex_);
-      const bool has_time = Clock::now() < job.until.load();
-      is_last = --job.helpers == 0;
-      if (!paused) break;
-      const bool stays = has_time && paused->sleepers < paused->size;
-      paused->sleepers += stays ? 1 : 0;
-      lock.unlock();
-      if (is_last) helper_left_.notify_all();
-      if (paused->unfinished == 0) eventfd_write(paused->bell.get(), 1);
-      if (stays) paused->notice(std::chrono::ceil<std::chrono::milliseconds>(paused->left()).count());
-      lock.lock();
-      paused->sleepers -= stays ? 1 : 0;
-      if (!stays || paused->is_dismissed) break;
-      ++job.helpers;
-      lock.unlock();
+    {
+      const BufferLoan::Scope under_loan(job.loan);
+      job.work(nullptr);
     }
-    if (is_last) {
-      lock.unlock();
+    lock = std::unique_lock(mutex_);
+    if (--job.helpers == 0) {
       helper_left_.notify_all();
-      lock.lock();
       // While nobody waits, rather than in the midst of the first large read.
       while (threads_.size() + starting_ + 1 < usual_threads_ && add_thread(lock)) {
       }
     }
-    lock.unlock();
-    trial_place();
-    trial_slice(trial('h') ? 500us : 0us, Waking::kAtOnce);
-    lock.lock();
   }
 }
 

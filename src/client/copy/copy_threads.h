@@ -62,13 +62,7 @@ class CopyThreads {
     bool is_over_ = false;
   };
 
-  // A task that lacks input. It is called again once some has come, or the time has.
-  struct Pause {
-    int input = -1;
-    Time until;
-  };
-
-  using Task = std::function<std::optional<Pause>(size_t index, Permit& permit)>;
+  using Task = std::function<void(size_t index, Permit& permit)>;
 
   ~CopyThreads();
 
@@ -78,7 +72,6 @@ class CopyThreads {
   void copy(std::span<Chunk> chunks, Deadline& deadline);
 
  private:
-  struct Paused;
   struct Job {
     void work(Deadline* deadline);
 
@@ -89,7 +82,6 @@ class CopyThreads {
     size_t vacancies = 0;
     std::atomic<size_t> next = 0;
     std::atomic<size_t> helpers = 0;
-    std::shared_ptr<Paused> paused;
   };
 
   void invite(Job& job);

@@ -127,17 +127,6 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
   uint64_t left_ = 0;
 };
 
-struct DirectRead::Stream {
-  Stream(DirectRead& read, size_t link)
-      : replies(read.loan_.links[link].reply_key), receiver(read, link), low_water_mark(read.sockets_[link]) {}
-
-  transfer::ReplyStream replies;
-  Receiver receiver;
-  LowWaterMark low_water_mark;
-  const Time began = Clock::now();  // A wait for a thread is not the holder's fault.
-  bool has_begun = false;
-};
-
 DirectRead::DirectRead(Attachment& owner, BorrowedLinks links)
     : owner_(owner),
       loan_(std::move(links.loan)),
@@ -151,34 +140,29 @@ DirectRead::DirectRead(Attachment& owner, BorrowedLinks links)
       }
     }
   }
-  streams_.resize(loan_.links.size());
   std::ranges::sort(values_, {}, &Value::position);
 }
 
 DirectRead::~DirectRead() {
-  streams_.clear();
   owner_.channel().return_links(std::move(return_));
 }
 
-std::optional<CopyThreads::Pause> DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
+void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
   const protocol::LentLink& lent = loan_.links[link];
   protocol::ReturnedLink& returned = return_.links[link];
   returned.outcome = LinkOutcome::kBroken;  // Also if an Interruptible throws.
-  if (!streams_[link]) {
-    streams_[link] = std::make_unique<Stream>(*this, link);
-    if (!streams_[link]->replies.seek(lent.replies)) {
-      return std::nullopt;
-    }
+  transfer::ReplyStream replies(lent.reply_key);
+  if (!replies.seek(lent.replies)) {
+    return;
   }
-  auto& replies = streams_[link]->replies;
-  auto& receiver = streams_[link]->receiver;
-  auto& [unused, unused_too, low_water_mark, began, has_begun] = *streams_[link];
-  std::optional<CopyThreads::Pause> pause;
+  Receiver receiver(*this, link);
   LinkOutcome outcome = receiver.drops_some() ? LinkOutcome::kUnfinished : LinkOutcome::kDrained;
+  bool has_begun = false;
+  LowWaterMark low_water_mark(sockets_[link]);
+  const Time began = Clock::now();  // A wait for this thread is not the holder's fault.
   while (!receiver.is_done()) {
     transfer::ReplyStream::Room room = replies.room(receiver);
     size_t count = 0;
-    const Time looked = Clock::now();
     bool is_broken = false;
     const auto receive = [&] {
       msghdr message{.msg_iov = room.parts().data(), .msg_iovlen = room.parts().size()};
@@ -201,22 +185,16 @@ std::optional<CopyThreads::Pause> DirectRead::drain(size_t link, CopyThreads::Pe
       continue;
     }
     low_water_mark.set(receiver.is_near_end() ? 0 : replies.rest_of_chunk());
-    if (poll_for_bytes(sockets_[link])) {
-      continue;
+    if (!await_bytes(sockets_[link], due(lent, has_begun, replies.is_source_loading()), permit)) {
+      outcome = Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
+      break;
     }
-    const Time until = std::min(due(lent, has_begun, replies.is_source_loading()), permit.until());
-    if (looked < until) {
-      pause = {sockets_[link].get(), std::min(until, Clock::now() + kLongestSleep)};
-    }
-    outcome = !pause && Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
-    break;
   }
-  flowing_links_ -= has_begun && !pause ? 1 : 0;
+  flowing_links_ -= has_begun ? 1 : 0;
   returned.outcome = outcome;
   returned.replies = replies.position();
   returned.took = Clock::now() - began;
   returned.backlog = replies.backlog();
-  return pause;
 }
 
 void DirectRead::judge() {
@@ -273,11 +251,17 @@ Time DirectRead::due(const protocol::LentLink& link, bool has_begun, bool is_loa
   return std::max(loan_.asked + link.patience, others_end + kGraceAfterOthers);
 }
 
-bool DirectRead::poll_for_bytes(const Fd& socket) {
+// False if it is time to give up.
+bool DirectRead::await_bytes(const Fd& socket, Time due, CopyThreads::Permit& permit) {
   static PollBudget budget;  // Of the whole process, whose cores these are.
   pollfd input{socket.get(), POLLIN, 0};
   const auto is_ready = [&] { return await_ready({&input, 1}, 0s); };
-  return links() == 1 && !trial('q') && budget.poll(is_ready, loan_.asked + PollBudget::kLongestPoll);
+  if (links() == 1 && budget.poll(is_ready, loan_.asked + PollBudget::kLongestPoll)) {
+    return true;
+  }
+  const Duration left = std::min(due, permit.until()) - Clock::now();
+  // This thread may have been stopped since it last looked.
+  return await_ready({&input, 1}, std::clamp(left, Duration(), kLongestSleep)) || left > 0s;
 }
 
 }  // namespace poolkv::client

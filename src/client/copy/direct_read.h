@@ -23,18 +23,18 @@ class DirectRead {
   std::span<Value> values() { return values_; }  // In order of position.
   size_t links() const { return sockets_.size(); }
   // Different links may be drained at once.
-  std::optional<CopyThreads::Pause> drain(size_t link, CopyThreads::Permit& permit);
+  void drain(size_t link, CopyThreads::Permit& permit);
   void judge();
 
  private:
   class Receiver;
-  struct Stream;
 
   Value& value_at(uint16_t position);
   bool may_believe() const;
   void note_bytes(size_t count, bool are_first);
-  Time due(const protocol::LentLink& link, bool has_begun, bool is_loading) const;  // When to give it up.
-  bool poll_for_bytes(const Fd& socket);
+  // When to give it up.
+  Time due(const protocol::LentLink& link, bool has_begun, bool is_loading) const;
+  bool await_bytes(const Fd& socket, Time due, CopyThreads::Permit& permit);
 
   Attachment& owner_;
   const protocol::Loan loan_;
@@ -43,7 +43,6 @@ class DirectRead {
   // These two have an entry for each link.
   protocol::Return return_;
   std::vector<std::vector<std::optional<uint32_t>>> checksums_;  // Of the pieces that have come.
-  std::vector<std::unique_ptr<Stream>> streams_;
   // Of all links together.
   std::atomic<size_t> bytes_ = 0;
   std::atomic<Time> last_progress_{};

@@ -47,9 +47,6 @@ class Inquiry {
   // Until the answer comes, verifies those of its blocks that are at hand already, as they may be
   // beyond a gap in a prefix. It keeps none of them, since the gap may need their room.
   void verify_ahead(SharedChecksums& checksums);
-  // The same for the next few that were at hand all along, unless the owner has news. These may lie
-  // beyond a gap, whose room they must not keep. False if there are none.
-  bool look_ahead();
   // Waits for the answer, which brings new views in place of those. False if some findings are
   // still open, and should be asked for again. Once only.
   bool finish();
@@ -80,7 +77,6 @@ class Inquiry {
   std::vector<bool> was_local_;
   std::vector<VerifiedBytes> verified_ahead_;  // For as many as there was time for.
 
-  size_t looked_ahead_ = 0;
   uint64_t budget_ = 0;
   Time sent_;
   std::optional<Call> call_;

@@ -68,7 +68,7 @@ void EventLoop::run_once(Time deadline) {
   Events events;
   int count = 0;
   const auto has_some = [&] { return (count = take_events(events, 0)) > 0; };
-  if ((trial('n') || !poll_budget_.poll(has_some, std::min(poll_until_, deadline))) &&
+  if (!poll_budget_.poll(has_some, std::min(poll_until_, deadline)) &&
       !spin_until(has_some, std::min(spin_, deadline - Clock::now()))) {
     count = take_events(events, milliseconds_until(deadline));
   }

@@ -53,7 +53,6 @@ class Owner {
   // Does what events have made possible, runs timers, and sends. Call it after each event or batch
   // of events, and again at the time that it returns.
   Time poll(Time now);
-  bool poll_reads(Time now);
 
   // Asks the masters to move this owner's values away, but for those that it can leave on its disk.
   void leave();

@@ -80,7 +80,6 @@ void Daemon::tell(Event event) {
 }
 
 void Daemon::act() {
-  if (trial('i')) act_for_reads();
   std::unique_lock lock(mutex_);
   const Time next = core_.poll(Clock::now());
   const uint64_t poll = ++polls_;
@@ -89,22 +88,11 @@ void Daemon::act() {
   const bool has_lent = std::exchange(has_lent_, false);
   lock.unlock();
 
-  const bool order = trial('a');
-  const auto is_read = [](const auto& reply) {
-    return std::holds_alternative<protocol::ReadDone>(reply) || std::holds_alternative<protocol::Arrived>(reply);
-  };
-  if (has_lent && !trial('e')) {
+  if (has_lent) {
     transport_->flush();  // First, since a worker that is woken may take this thread's core.
   }
   for (const auto& [worker, reply] : replies) {
-    if (!order || is_read(reply)) parts_.gateway->reply(worker, reply);
-  }
-  if (order) {
-    if (has_lent) transport_->flush();
-    if (awaits_lookup_) outbox_.flush();
-    for (const auto& [worker, reply] : replies) {
-      if (!is_read(reply)) parts_.gateway->reply(worker, reply);
-    }
+    parts_.gateway->reply(worker, reply);
   }
   transport_->flush();
   outbox_.flush();
@@ -112,20 +100,6 @@ void Daemon::act() {
     parts_.drive->flush();
   }
   core_timer_.ring_at(next, poll);
-}
-
-void Daemon::act_for_reads() {
-  std::unique_lock lock(mutex_);
-  if (!core_.poll_reads(Clock::now())) return;
-  const auto replies = std::exchange(replies_, {});
-  const bool has_lent = std::exchange(has_lent_, false);
-  lock.unlock();
-  if (has_lent && !trial('e')) transport_->flush();
-  for (const auto& [worker, reply] : replies) {
-    parts_.gateway->reply(worker, reply);
-  }
-  if (has_lent) transport_->flush();
-  outbox_.flush();
 }
 
 Daemon::Ending Daemon::run() {
@@ -567,7 +541,6 @@ void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
 bool Daemon::on_frame(LinkId link, ByteSpan payload) {
   bool understood = true;
   tell([&](Time now) { understood = core_.on_master_batch(link, payload, now); });
-  if (trial('b')) act_for_reads();
   return understood;
 }
 
@@ -582,7 +555,6 @@ void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request)
     last_read_ = std::holds_alternative<protocol::Read>(request) ? now : last_read_;
     core_.on_request(worker, request, now);
   });
-  if (trial('b') && std::holds_alternative<protocol::Read>(request)) act_for_reads();
 }
 
 void Daemon::on_worker_gone(WorkerId worker) {

@@ -56,7 +56,6 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void tell(Event event);
   // Carries out what has been told. Once for many events, so that they share frames.
   void act();
-  void act_for_reads();
 
   // With a delay, it is a restart if the keeper still runs by then.
   void on_stop_signal(Duration delay);
@@ -141,15 +140,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   std::unique_ptr<transfer::TcpTransport> transport_;
 
-  struct TrialMutex : std::mutex {
-    void lock() {
-      if (try_lock()) return;
-      for (const Time until = Clock::now() + 60us; trial('l') && Clock::now() < until;) {
-        if (try_lock()) return;
-      }
-      std::mutex::lock();
-    }
-  } mutex_;
+  std::mutex mutex_;
   Owner core_;
   uint64_t polls_ = 0;
   bool has_lent_ = false;  // Since the last poll.

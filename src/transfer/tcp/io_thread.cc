@@ -85,10 +85,6 @@ void IoThread::work() {
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};
-    if (scheduling_.keeps_apart) {
-      trial_place();
-      trial('s') ? trial_slice(500us, Waking::kAtOnce) : trial_slice(1ms, Waking::kInTurn);
-    }
     const auto take_event = [&](int timeout_ms) {
       return epoll_wait(epoll_.get(), &event, 1, timeout_ms) == 1;
     };

@@ -3,7 +3,6 @@
 #include "base/sabotage.h"
 #include "protocol/timing.h"
 
-#include "base/trial.h"
 namespace poolkv::owner {
 
 using protocol::ShardRequest;
@@ -297,12 +296,6 @@ void MasterLinks::send_lazily(GroupId shard, const Request& request) {
 void MasterLinks::send_to(LinkId link, protocol::ProbeChain probe) {
   const size_t keys = probe.keys.size();
   traffic_.count(link, MasterTraffic::kProbe, keys);
-  if (trial('u')) {
-    protocol::Batches alone;
-    alone.add(protocol::ToMaster(std::move(probe)), outbox_.format_of(link));
-    alone.drain([&](ByteSpan batch) { hooks_.transmit(link, batch); });
-    return;
-  }
   outbox_.send(link, std::move(probe), keys);
 }
 

@@ -3,7 +3,6 @@
 #include "base/sabotage.h"
 #include "owner/core/read/attempts.h"
 
-#include "base/trial.h"
 namespace poolkv::owner {
 
 using protocol::LinkOutcome;
@@ -17,7 +16,7 @@ constexpr size_t kMostLinksOfAWorker = 128;
 constexpr Duration kTimeOfAnAsk = 5us;
 
 Duration patience_for(const PlannedLink& link, size_t attempt) {
-  return trial('z') * 4ms + std::max(wait_for_a_source(attempt, link.others_delay),
+  return std::max(wait_for_a_source(attempt, link.others_delay),
                   transfer::kRoundTripsToAnswer * link.spare.round_trip) +
          static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk;
 }
@@ -140,7 +139,6 @@ void Lender::judge_holder(const Loan& loan, const protocol::ReturnedLink& link) 
     fleet_.trust(loan.holder);
   } else if (link.outcome == LinkOutcome::kSilent) {
     fleet_.suspect(loan.holder, kDoubtAfterHedge);
-    trial_mark('Z');
   } else if (link.outcome == LinkOutcome::kBroken) {
     fleet_.suspect(loan.holder);
   }

@@ -4,7 +4,6 @@
 #include "owner/core/read/holder_counts.h"
 #include "owner/core/read/urgency.h"
 
-#include "base/trial.h"
 namespace poolkv::owner {
 
 using protocol::ReadStatus;
@@ -55,7 +54,6 @@ void Reads::start(WorkerId worker, const protocol::Read& request, bool wants_hol
   const uint64_t id = ++last_id_;
   Read& read = reads_[id];
   read.worker = worker;
-  trial_mark('O', request.deadline.time_since_epoch().count());
   read.wants_holders = wants_holders;
   read.began = context_.now;
   read.request = request;
@@ -423,7 +421,6 @@ bool Reads::is_time_to_lend(uint64_t id, Read& read) {
 
 void Reads::lend(uint64_t id, Read& read, std::span<const uint16_t> positions) {
   read.lend_by.reset();
-  trial_mark('K', read.request.deadline.time_since_epoch().count());
   read.lending = {};
   DirectCounts& counts = context_.direct_counts;
   const bool is_repeated = *read.request.direct == protocol::Direct::kAgain;
@@ -434,7 +431,6 @@ void Reads::lend(uint64_t id, Read& read, std::span<const uint16_t> positions) {
       wanted.push_back({position, *read.items[position].where});
     } else {
       ++counts.hot;
-      trial_mark('H');
       turn_to_pool({id, position}, read);
     }
   }
@@ -443,14 +439,12 @@ void Reads::lend(uint64_t id, Read& read, std::span<const uint16_t> positions) {
     Item& item = read.items[position];
     if (fate == DirectItem::Fate::kNoLink) {
       ++counts.without_link;
-      trial_mark('N');
       turn_to_pool({id, position}, read);
     } else if (fate == DirectItem::Fate::kLater) {
       let_go(read, {&item, 1}, ReadStatus::kNextRound);
     } else {
       item.stage = Stage::kDone;
       item.status = ReadStatus::kLent;
-      trial_mark('L');
       read.arrived.push_back(position);
       ++(is_repeated ? counts.repeated : where.is_hint ? counts.hinted : counts.looked_up);
       if (!is_repeated) {
@@ -486,8 +480,6 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
     return;
   }
   item.stage = Stage::kFetching;
-  trial_mark('F');
-  trial_mark('K', read.request.deadline.time_since_epoch().count());
   item.fetching_since = context_.now;
   item.status = ReadStatus::kNoSource;
   fetcher_.fetch(
@@ -507,7 +499,6 @@ void Reads::finish(uint64_t id) {
   const auto entry = reads_.extract(id);
   const Read& read = entry.mapped();
   line_.leave(read.worker, id);
-  trial_mark('K', read.request.deadline.time_since_epoch().count());
   if (read.wants_holders) {
     context_.host.reply(read.worker, holders_of(read));
     return;

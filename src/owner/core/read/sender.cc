@@ -2,7 +2,6 @@
 
 #include "base/sabotage.h"
 
-#include "base/trial.h"
 namespace poolkv::owner {
 
 namespace {
@@ -87,8 +86,7 @@ void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
   }
   DirectReader& reader =
       direct_readers_.try_emplace(route.value, DirectReader{route.reader}).first->second;
-  if (reader.owner != route.reader && !trial('k')) {
-    trial_mark('C');
+  if (reader.owner != route.reader) {
     ++context_.counters.capped_pulls;
     context_.transport.decline(id);
     return;
