@@ -165,6 +165,25 @@ TEST_F(DirectReads, AHolderLetsGoOnceTheLinkIsBackOrTheWorkerIsGone) {
   EXPECT_EQ(rig_.pieces_kept_for_workers(), 0);
 }
 
+TEST_F(DirectReads, AHolderServesAFewHostsInARowButOnlyOneOfACrowd) {
+  const Digest key = remote_key();
+  ASSERT_EQ(read(key), Status::kLent);
+  transfer::Route route = rig_.last_direct_ask();
+  const auto is_served = [&] {
+    const uint64_t before = rig_.serves();
+    route.reader = Incarnation(raw(route.reader) + 100);
+    rig_.ask(rig_.host_of(route.source), route);
+    return rig_.serves() > before;
+  };
+  for (const bool has_a_place : {true, true, false}) {
+    rig_.pass(5ms);
+    EXPECT_EQ(is_served(), has_a_place);
+    EXPECT_FALSE(is_served());
+  }
+  give_back(Outcome::kDrained);
+  EXPECT_TRUE(is_served());
+}
+
 TEST_F(DirectReads, AHintNeedsNoMaster) {
   const Digest key = remote_key();
   match(key);

@@ -186,6 +186,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     POOLKV_CHECK(lent_links.at(loan).empty());
     for (const transfer::Part& part : parts) {
       POOLKV_CHECK(uint64_t{part.offset} + part.size <= part.route.size);
+      rig.last_direct_ask_ = part.route;
       Node& source = peer(part.route.source);
       const transfer::ServeId id = std::exchange(source.next_ask, successor(source.next_ask));
       lent_links[loan].emplace_back(&source, id);

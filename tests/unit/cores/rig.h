@@ -73,6 +73,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void ask(size_t host, const transfer::Route& route);
   // A link stays lent, and its holder keeps the pieces, until the core takes it back.
   const std::vector<protocol::Loan>& loans() const { return loans_; }
+  const transfer::Route& last_direct_ask() const { return last_direct_ask_; }
   size_t links_lent(size_t host) const;
   size_t pieces_kept_for_workers() const;
   void set_spare_links(size_t count) { spare_links_ = count; }  // Of each owner.
@@ -157,6 +158,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::vector<transfer::Pull> pulls_;
   uint64_t serves_ = 0;
   std::vector<protocol::Loan> loans_;
+  transfer::Route last_direct_ask_;
   size_t spare_links_ = SIZE_MAX;
   std::optional<transfer::PullResult> next_failure_;
   std::deque<std::function<void()>> under_way_;

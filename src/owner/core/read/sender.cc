@@ -10,7 +10,22 @@ namespace {
 // the rare cycle of three or more owners that are each told to fetch from the next.
 constexpr Duration kLongestRelayWait = 4s;
 
+// An ask stays open long after its bytes have gone, since its Done waits for a ride. So a reader
+// that comes this much later than another is taken to come after it, and not in a stampede.
+constexpr Duration kLeastTimeBetweenReaders = 2ms;
+constexpr size_t kMostDirectReaders = 3;
+
 }  // namespace
+
+bool Sender::DirectReaders::admit(Incarnation reader, Time now) {
+  if (hosts == 0 || (reader != latest && hosts < kMostDirectReaders &&
+                     now >= latest_came + kLeastTimeBetweenReaders)) {
+    latest = reader;
+    latest_came = now;
+    ++hosts;
+  }
+  return reader == latest;
+}
 
 void Sender::on_asked(transfer::ServeId id, const transfer::Route& route) {
   if (route.source != context_.self || !loader_.is_source_of(route.value)) {
@@ -84,14 +99,13 @@ void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
     }
     return;
   }
-  DirectReader& reader =
-      direct_readers_.try_emplace(route.value, DirectReader{route.reader}).first->second;
-  if (reader.owner != route.reader) {
+  DirectReaders& readers = direct_readers_[route.value];
+  if (!readers.admit(route.reader, context_.now)) {
     ++context_.counters.capped_pulls;
     context_.transport.decline(id);
     return;
   }
-  ++reader.asks;
+  ++readers.asks;
   if (is_hinted) {
     copies_.note_read(*copy, /*tell_holders=*/false);  // The match has told them.
   }

@@ -36,8 +36,13 @@ class Sender {
     bool is_direct = false;
   };
 
-  struct DirectReader {
-    Incarnation owner{};
+  // Of one value, since none of its asks was open.
+  struct DirectReaders {
+    bool admit(Incarnation reader, Time now);
+
+    Incarnation latest{};
+    Time latest_came;
+    size_t hosts = 0;
     size_t asks = 0;
   };
 
@@ -55,9 +60,9 @@ class Sender {
   std::vector<Ask> waiting_;
   ReaderCap quorum_readers_;
   absl::flat_hash_map<transfer::ServeId, Serving> serving_;
-  // A direct reader passes nothing on, so a value goes to one at a time. For any other it is hot:
+  // A direct reader passes nothing on, so a value goes to few at a time. For any other it is hot:
   // that one gets a grant and a place in the fan-out tree.
-  absl::flat_hash_map<WriteId, DirectReader> direct_readers_;
+  absl::flat_hash_map<WriteId, DirectReaders> direct_readers_;
 };
 
 }  // namespace poolkv::owner
