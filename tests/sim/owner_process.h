@@ -103,7 +103,10 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
 
   void on_start() override;
   void on_kill() override;
-  Time poll() override { return core_->poll(clock()); }
+  Time poll() override {
+    core_->poll_reads(clock());
+    return core_->poll(clock());
+  }
   bool is_intact(const owner::Copy& copy) const;
   const owner::Copy* choose_victim();
   void restart_soon();

@@ -53,6 +53,8 @@ class Owner {
   // Does what events have made possible, runs timers, and sends. Call it after each event or batch
   // of events, and again at the time that it returns.
   Time poll(Time now);
+  // May come before `poll`, to do only what workers' reads wait for. False if there was nothing.
+  bool poll_reads(Time now);
 
   // Asks the masters to move this owner's values away, but for those that it can leave on its disk.
   void leave();
@@ -98,6 +100,7 @@ class Owner {
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
   void on_probe(const protocol::Probe& probe);
+  Time send_to_masters();  // Returns when to call it again.
   void do_periodic_tasks();
   void send_heartbeat();
 

@@ -84,6 +84,23 @@ void Daemon::act() {
   const Time next = core_.poll(Clock::now());
   const uint64_t poll = ++polls_;
   awaits_lookup_ = core_.awaits_lookup();
+  send_all(std::move(lock));
+  core_timer_.ring_at(next, poll);
+}
+
+// Only once in a round, so that the reads of a busy host still share frames.
+void Daemon::let_reads_pass() {
+  if (have_reads_passed_) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  have_reads_passed_ = core_.poll_reads(Clock::now());
+  if (have_reads_passed_) {
+    send_all(std::move(lock));
+  }
+}
+
+void Daemon::send_all(std::unique_lock<std::mutex> lock) {
   const auto replies = std::exchange(replies_, {});
   const bool has_lent = std::exchange(has_lent_, false);
   lock.unlock();
@@ -99,7 +116,6 @@ void Daemon::act() {
   if (parts_.drive) {
     parts_.drive->flush();
   }
-  core_timer_.ring_at(next, poll);
 }
 
 Daemon::Ending Daemon::run() {
@@ -115,6 +131,7 @@ Daemon::Ending Daemon::run() {
   dial(parts_.inherited_fleet.masters);
   next_word_on_fleet_ = Clock::now() + kUsualTimeToChooseFleet;
   loop_.after_each_round([this] {
+    have_reads_passed_ = false;
     act();
     if (restart_from_) {
       stop_when_ready_for_restart();
@@ -541,6 +558,7 @@ void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
 bool Daemon::on_frame(LinkId link, ByteSpan payload) {
   bool understood = true;
   tell([&](Time now) { understood = core_.on_master_batch(link, payload, now); });
+  let_reads_pass();
   return understood;
 }
 
@@ -551,10 +569,14 @@ void Daemon::on_link_down(LinkId link) {
 }
 
 void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request) {
+  const bool is_a_read = std::holds_alternative<protocol::Read>(request);
   tell([&](Time now) {
-    last_read_ = std::holds_alternative<protocol::Read>(request) ? now : last_read_;
+    last_read_ = is_a_read ? now : last_read_;
     core_.on_request(worker, request, now);
   });
+  if (is_a_read) {
+    let_reads_pass();
+  }
 }
 
 void Daemon::on_worker_gone(WorkerId worker) {

@@ -56,6 +56,9 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void tell(Event event);
   // Carries out what has been told. Once for many events, so that they share frames.
   void act();
+  // On the loop's thread. The same for reads alone, ahead of the round's other events and of `act`.
+  void let_reads_pass();
+  void send_all(std::unique_lock<std::mutex> lock);
 
   // With a delay, it is a restart if the keeper still runs by then.
   void on_stop_signal(Duration delay);
@@ -128,6 +131,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   Ticker complaints_{kComplaintInterval};
   std::atomic<Time> last_periodic_tasks_ = started_;
   Time last_read_;
+  bool have_reads_passed_ = false;  // In this round of the loop.
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
