@@ -50,13 +50,14 @@ void keep_apart() {
   constexpr unsigned kCoresToChooseFrom = 4;
   static std::atomic<unsigned> turns = 0;
   cpu_set_t cores = cores_of_process();
-  const unsigned groups = CPU_COUNT(&cores) / kCoresToChooseFrom;
+  const unsigned count = CPU_COUNT(&cores);
+  const unsigned groups = count / kCoresToChooseFrom;
   if (groups < 2) {
     return;
   }
   const uint64_t group = (scramble(getpid()) + turns++) % groups;
   for (unsigned core = 0, place = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && place++ % groups != group) {
+    if (CPU_ISSET(core, &cores) && place++ * groups / count != group) {
       CPU_CLR(core, &cores);
     }
   }

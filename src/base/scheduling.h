@@ -19,9 +19,9 @@ enum class Waking : uint8_t { kAtOnce, kInTurn };
 // Linux ignores it before 6.12.
 void set_time_slice(Duration slice, Waking waking = Waking::kAtOnce);
 
-// For one of several threads that are woken together to copy bytes. It is confined to a few of the
-// process's cores, and the next to others. In a virtual machine, Linux would otherwise queue them
-// on the cores that are awake, while most stay idle: see journal/waiting-for-cores.md.
+// For one of several threads that are woken together to copy bytes. It is confined to a few
+// neighbouring cores, and the next to others. In a virtual machine, Linux would otherwise queue
+// them on the cores that are awake, while most stay idle: see journal/waiting-for-cores.md.
 void keep_apart();
 // For a thread that one of those may have started.
 void use_all_cores();
