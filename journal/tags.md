@@ -51,9 +51,22 @@ A save meets 1.4 shards, where it met 10 and 6.
 **No choice is safe from skew.** A run cannot know where a common prompt ends, so what all conversations add in the rest of that run lies in one shard. The traces favour few runs, but with 0, 1, 8, 64 and 512 a fleet with one
 prompt of 65 blocks would have nearly every key in one shard. So no run is longer than 64.
 
+## The benchmarks
+
+`replay` makes its keys within each request's timed wait, in the worker. `control` had drawn a request's keys one by one, and tags need real chains. So its requests are now turns of conversations, with no common prompt.
+This is that change by itself, with plain keys, 70 owners and 10 shards, on five cores of a busy Xeon. All made 35,000 puts a second.
+
+| | Keys looked up, thousands a second | Found | Frames for a request | The masters' cores |
+|---|---|---|---|---|
+| Keys drawn one by one | 189, 189 | 81% | 6.7 | 2.19, 2.25 |
+| Conversations | 186, 179 | 79% | 6.4 | 2.20, 2.05 |
+| **Conversations that last a twentieth longer**, since evictions had cut some short | 194, 194, 194 | 80% | 6.4 | Only with later masters |
+
+So the new load gains at most a few percent. The runs in the next section are from before that last row, and **looked up about 3% too few keys**. In them a save's blocks also go to one other holder in runs, as real owners' do, which was not measured by itself.
+
 ## At the full rate
 
-`poolkv-bench control --owners 600 --masters 5`, on a VM with 32 EPYC cores, of which the masters had 19. Its requests are now turns of conversations, where they had been keys drawn one by one, and they have no common prompt.
+`poolkv-bench control --owners 600 --masters 5`, on a VM with 32 EPYC cores, of which the masters had 19.
 It is one trial build, whose switches were not kept. **Each row is one fleet**, with 2 million keys unless it says otherwise, and each figure is from 3 s of it. No lease was lost, and no answer was wrong.
 
 | | Saves refused | A lookup's p50, p99, ms | Frames in, thousands | The masters' cores | Cores stolen |

@@ -15,8 +15,10 @@ namespace {
 constexpr double kGetsPerHostSecond = 2000;
 constexpr double kPutsPerHostSecond = 500;
 constexpr double kKeysPerHostSecond = kGetsPerHostSecond + kPutsPerHostSecond;
-// Of a chain's keys. It is also the chance that a turn is its conversation's last.
+// Of a chain's keys.
 constexpr double kNewShare = kPutsPerHostSecond / kKeysPerHostSecond;
+// For the mean length to come out, it would be kNewShare if evictions ended no conversation.
+constexpr double kChanceOfLastTurn = 0.95 * kNewShare;
 // Of the live keys. With more, many conversations would be evicted before they end.
 constexpr double kShareInOpenConversations = 0.2;
 // Such a request checks that evicted keys stay so.
@@ -53,7 +55,8 @@ std::unique_ptr<Request> RequestMix::draw(KeyLedger& ledger, const protocol::Set
     ++kind;
   }
   std::vector<NumberedKey>& chain = kind->open[random.below(kind->open.size())];
-  if (!chain.empty() && (random.fraction() < kNewShare || ledger.is_past(chain[0].number))) {
+  if (!chain.empty() &&
+      (random.fraction() < kChanceOfLastTurn || ledger.is_past(chain[0].number))) {
     chain = std::vector<NumberedKey>();
   }
   auto request = std::make_unique<Request>();

@@ -30,8 +30,9 @@ def test_several_threads_give_no_wrong_answer_and_leak_no_key(tmp_path, trouble)
 
 def test_a_share_of_each_chain_reaches_the_masters(tmp_path):
     """Each key of a chain is looked up by `match`, and few of them again by the restore."""
-    fleet = ["--owners", 8, "--threads", 1, "--masters", 1, "--keys", 20_000, "--duration", 1]
+    fleet = ["--owners", 8, "--threads", 1, "--masters", 1, "--keys", 20_000, "--duration", 3]
     path = tmp_path / "report.json"
     output_of("poolkv-bench", "control", "--json", path, *fleet, "--share", 0.2, "--chain-keys", 20)
     sent = json.loads(path.read_text())["step_1"]["per_request"]
-    assert sent["probe"] + sent["read"] == pytest.approx(20 * 0.2, rel=0.2)
+    assert sent["probe"] == pytest.approx(20 * 0.2, rel=0.2)
+    assert sent["read"] < 0.2 * sent["probe"]
