@@ -68,13 +68,21 @@ void ElectionTimer::defer(Time now) {
 
 bool ElectionTimer::should_campaign(const Membership& members, Time now) {
   first_campaign_ = std::max(first_campaign_, context_.awake_since + kOwnStall);
-  const Time first = first_campaign_ + std::max(context_.patience, context_.unrest);
-  if (now < first || now < first + rank(members) * kCampaignStagger) {
+  if (now < first_campaign_ ||
+      now < first_campaign_ + patience() + rank(members) * kCampaignStagger) {
     return false;
   }
   defer(now);
   ++attempts_;
   return true;
+}
+
+// No stall closes a link, so a leader without one is not waited for.
+Duration ElectionTimer::patience() const {
+  const bool is_gone = attempts_ == 0 && terms_in_vain_ == 0 && last_leader_ != MasterId{} &&
+                       last_leader_ != context_.options.self &&
+                       !contains(context_.network.connected(), last_leader_);
+  return is_gone ? 0s : std::max(context_.patience, context_.unrest);
 }
 
 int ElectionTimer::rank(const Membership& members) const {

@@ -25,6 +25,7 @@ class ElectionTimer {
 
  private:
   void promise(MasterId leader, Time now);
+  Duration patience() const;
   int rank(const Membership& members) const;
 
   Context& context_;

@@ -10,7 +10,6 @@ import pytest
 
 from harness import BIN, Node, running, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise
 
 MASTERS = masters_at("m0", "m1", "m2")
 GROUPS = 49
@@ -30,9 +29,7 @@ def are_in_their_places(masters: list[Node]) -> bool:
 
 
 @pytest.mark.hogs_cores
-@known_bug(43, by_a_race=True)
 def test_no_leader_changes_because_of_load(hosts):
-    """That the groups do not go round and round is no longer excused."""
     cores = sorted(os.sched_getaffinity(0))[-3:]
     if len(cores) < 3:
         pytest.skip("needs three cores")
@@ -56,6 +53,5 @@ def test_no_leader_changes_because_of_load(hosts):
             time.sleep(SECONDS)
         reached = total(masters, "owners_reached")
         assert total(masters, "handovers_total") - handovers <= 3 * GROUPS
-        with promise():
-            assert total(masters, "terms_led_total") == terms
-            assert reached == 3 * 300, "owners were answered too late to keep their leases"
+        assert total(masters, "terms_led_total") == terms
+        assert reached == 3 * 300, "owners were answered too late to keep their leases"

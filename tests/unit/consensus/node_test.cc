@@ -105,8 +105,12 @@ TEST_F(NodeTest, AfterLateBeatsALongerStallIsBorneAndAFailureIsNot) {
     fleet_->run(10s);
   }
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
-  fleet_->crash(1);
+  machine(1).is_paused = true;
   EXPECT_LT(time_to_new_leader(), 700ms);
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  fleet_->crash(1);
+  EXPECT_LT(time_to_new_leader(), 500ms);
 }
 
 TEST_F(NodeTest, ALeavingLeaderHandsOverAtOnce) {
