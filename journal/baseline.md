@@ -35,4 +35,4 @@ Each ran its own replayer, which [has changed since](honest-benchmarks.md). No a
 \* The VM's host took over 300 core-seconds from each side of this round, and under one from the others.
 
 **Restores into buffers, which the engines use, have gained. Views have not:** they wait as long as at 4dea12d, and their p99 is a fifth longer than at d9e41ea, whose saves were also quicker.
-d9e41ea's replayer has no store that copies.
+d9e41ea's replayer has no store that copies. [The causes](critical-path.md#views) were found afterwards.
