@@ -12,7 +12,7 @@ from faults.record import audit, sentry
 from faults.record.log import Log
 from faults.record.store import RecordedStore
 from faults.record.tool import noting_if_stuck, wait_for
-from faults.record.workloads import ALL_KEYS, TENANTS, USUAL_KEYS
+from faults.record.workloads import FURTHER_KEYS, TENANTS, USUAL_KEYS
 from faults.scenarios import Scenario
 
 OWN_TIMEOUT = 1
@@ -67,8 +67,8 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
     stop_workers(cluster)
     if scenario.has_tenants:
         audit.audit_tenants(stores)
-    floods = any(crew.workload == "flood" for crew in scenario.crews)
-    audit.audit(stores, cluster.tool, cluster.shape.replicas, ALL_KEYS if floods else USUAL_KEYS)
+    further = [key for crew in scenario.crews for key in FURTHER_KEYS.get(crew.workload, [])]
+    audit.audit(stores, cluster.tool, cluster.shape.replicas, USUAL_KEYS + further)
 
 
 def run(scenario: Scenario, programs: Path, record: Path, seed: int, seconds: float):

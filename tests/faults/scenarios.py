@@ -4,14 +4,15 @@ import contextlib
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-from faults import relief
+from faults import relief, shelves
 from faults.direct import await_direct_reads
 from faults.inject import disk_faults as disk
 from faults.inject import kept_pools, procedures, slips, upgrades, wrecks
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
+from faults.inject import owner_disk_faults as tier
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
@@ -167,6 +168,49 @@ def kept_storm(rig: Rig, seconds: float) -> None:
     faults += [network.isolate_owner, network.split, disk.roll_back_disk, disk.cut_all_power]
     storm(rig, seconds, kept_pools.FAULTS * 2 + faults)
     kept_pools.need_keepers(rig, rig.cluster.owners)
+
+
+def on_stocked_disks(*faults: Callable, share_left: float = 0.95) -> Callable:
+    """Each fault alone. It is reported, every host serves, and no value is lost."""
+
+    def run(rig: Rig, seconds: float) -> None:
+        rig.unlucky_machine = rig.machine()[0].machine
+        for _ in rounds(rig, seconds):
+            shelves.stock(rig)
+            rig.pause(2, 3)  # Beyond a sync.
+            for fault in faults:
+                with rig.inject(fault) as victims:
+                    rig.pause(0.5, 1.5)
+                    if fault in tier.REPORTED:
+                        shelves.await_state(rig, victims, tier.REPORTED[fault])
+                        rig.await_service(avoiding=[])
+                rig.await_recovery()
+            shelves.check_stock(rig, share_left)
+            shelves.await_hits(rig)
+
+    return run
+
+
+def disk_storm(rig: Rig, seconds: float) -> None:
+    rig.unlucky_machine = rig.machine()[0].machine
+    storm_on_disks(rig, seconds)
+
+
+def disk_wreck_storm(rig: Rig, seconds: float) -> None:
+    """On any number of machines. Values go, but each loss is told and no older value returns."""
+    rig.losable_machines = len(rig.cluster.owners)
+    try:
+        storm_on_disks(rig, seconds)
+    finally:
+        rig.lose_all_pools()
+
+
+def storm_on_disks(rig: Rig, seconds: float) -> None:
+    faults = [process.kill_machine, process.stop_owner, process.kill_leader, process.stop_leader]
+    faults += [network.isolate_owner, network.split, disk.roll_back_disk]
+    shelves.stock(rig)
+    storm(rig, seconds, tier.FAULTS + faults)
+    shelves.await_hits(rig)
 
 
 def clears(rig: Rig, seconds: float) -> None:
@@ -554,6 +598,9 @@ BOTH_CLIENTS = tuple(
 KEPT = Shape(owners=4, pool="48MiB", keepers=True)
 KEPT_CREWS = (Crew(threads=2), Crew("hasty", threads=1), Crew(threads=1, released=True))
 TENANT_CREWS = (Crew("tenant", threads=2), Crew("clearer", threads=1, pause=1.5))
+DISKS = Shape(owners=4, pool="32MiB", disk="192MiB")
+FULL_DISKS = replace(DISKS, disk="48MiB", keepers=True)
+SHELVERS = (Crew("shelver", threads=2, pause=0.05), Crew("roomy-hasty", threads=1, pause=0.01))
 HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
 WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
 WRECKS += [wrecks.damage_most_disks]
@@ -598,6 +645,14 @@ SCENARIOS = {
     "kept-storm": Scenario(kept_storm, KEPT, KEPT_CREWS),
     "clears": Scenario(clears, KEPT, TENANT_CREWS, has_tenants=True),
     "clear-storm": Scenario(kept_storm, KEPT, (*TENANT_CREWS, Crew(threads=1)), has_tenants=True),
+    "disk-restarts": Scenario(on_stocked_disks(*tier.RESTARTS), DISKS, SHELVERS),
+    "ailing-disks": Scenario(
+        on_stocked_disks(*tier.AILMENTS, *tier.DAMAGES, share_left=0.5), DISKS, SHELVERS
+    ),
+    "blackout": Scenario(on_stocked_disks(tier.cut_fleets_power), DISKS, SHELVERS),
+    "disk-storm": Scenario(disk_storm, DISKS, SHELVERS),
+    "full-disk-storm": Scenario(disk_storm, FULL_DISKS, SHELVERS + TENANT_CREWS, has_tenants=True),
+    "disk-wreck-storm": Scenario(disk_wreck_storm, FULL_DISKS, SHELVERS),
     "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
     "zones": Scenario(zones, Shape(owners=7, zones=3), (Crew("roomy", threads=2, pause=0.01),)),

@@ -108,6 +108,11 @@ GOOD = {
         *(FIRST, note("fault", 3), displacement(5, 10)),
         *(put(4, 5, B, if_absent=True), get(6, 7, B)),
     ],
+    "if_absent that replaces a value whose copy on a harmed disk is found bad": [
+        *(FIRST, note("disks_harmed", 3, nodes=["o1"]), note("repaired", 4)),
+        event(6, "bad_copy", 10, owner="o1"),
+        *(put(5, 6, B, if_absent=True), displacement(6, 10), get(7, 8, B)),
+    ],
     "if_absent that replaces an unseen put": [
         *REPLACED_AND_EVICTED,
         *(put(3, 4, B, "unknown"), displacement(7, 20)),
@@ -176,6 +181,21 @@ BAD = {
         ORDER,
         [
             *(FIRST, note("fault", 3), note("repaired", 4)),
+            *(put(5, 6, B, if_absent=True), displacement(6, 10), get(7, 8, B)),
+        ],
+    ),
+    "if_absent that replaces a value whose copy on a sound disk is called bad": (
+        ORDER,
+        [
+            *(FIRST, note("disks_harmed", 3, nodes=["o2"]), note("repaired", 4)),
+            event(6, "bad_copy", 10, owner="o1"),
+            *(put(5, 6, B, if_absent=True), displacement(6, 10), get(7, 8, B)),
+        ],
+    ),
+    "if_absent that replaces a good value on a harmed disk": (
+        ORDER,
+        [
+            *(FIRST, note("disks_harmed", 3, nodes=["o1"]), note("repaired", 4)),
             *(put(5, 6, B, if_absent=True), displacement(6, 10), get(7, 8, B)),
         ],
     ),

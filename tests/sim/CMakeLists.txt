@@ -12,55 +12,46 @@ target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poo
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 
+# With these flags, some seed must fail without each of the safeguards that follow.
+function(sim_catches flags)
+  separate_arguments(flags)
+  foreach(safeguard ${ARGN})
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim ${flags})
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+endfunction()
+
 if(POOLKV_SABOTAGE)
   # Any change shifts what each seed does. So these are only the ones that a few hundred seeds catch,
   # and the rest have unit tests.
-  foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
-                    lend-to-lagging fetch-relayed-rosters store-with-lease ready-when-whole keep-last-copies await-fence
-                    await-all-copies apply-once keep-undecided check-incarnation check-route
-                    honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
-                    retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
-                    abstain-unapplied abstain-unsettled apply-first quorum-majority
-                    await-every-voter await-owners leave-on-current-records verify-before-leaving
-                    empty-lanes-first leave-tombstones-to-writer keep-order-in-lanes
-                    end-loans fence-loans lend-within-lease judge-hints compare-holdings)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
-  foreach(safeguard witness-commits owners-witness masters-witness suspect-disks outbid-backups
-                    await-seen-entries keep-applied)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --backups --seeds 500)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
-  foreach(safeguard check-before-reclaim await-heirs await-last-claim void-before-resigning
-                    outlast-old-index keep-old-reservations)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --kept-pools --seeds 5000)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
-  foreach(safeguard fresh-clear await-every-shard await-clears withhold-cleared
-                    leave-cleared-to-writer sweep-only-settled tell-clears-again)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --clears --seeds 5000)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
-  foreach(safeguard check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
-                    hold-busy-pages drop-only-written evict-disk-by-commit scrub-disk
-                    write-out-before-going move-pins-at-shutdown)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --disks --seeds 5000)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
-  foreach(safeguard doubt-unclosed-disk doubt-old-disk keep-doubt)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --disks --backups --seeds 500)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
-  add_test(NAME sim_without_keep-observed-commits COMMAND poolkv-sim --kept-pools --backups --seeds 500)
-  set_tests_properties(sim_without_keep-observed-commits PROPERTIES LABELS sabotage
-                       ENVIRONMENT POOLKV_WITHOUT=keep-observed-commits)
+  sim_catches("--seeds 5000"
+    await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
+    lend-to-lagging fetch-relayed-rosters store-with-lease ready-when-whole keep-last-copies await-fence
+    await-all-copies apply-once keep-undecided check-incarnation check-route
+    honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
+    retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
+    abstain-unapplied abstain-unsettled apply-first quorum-majority
+    await-every-voter await-owners leave-on-current-records verify-before-leaving
+    empty-lanes-first leave-tombstones-to-writer keep-order-in-lanes
+    end-loans fence-loans lend-within-lease judge-hints compare-holdings)
+  sim_catches("--backups --seeds 500"
+    witness-commits owners-witness masters-witness suspect-disks outbid-backups
+    await-seen-entries keep-applied)
+  sim_catches("--kept-pools --seeds 5000"
+    check-before-reclaim await-heirs await-last-claim void-before-resigning
+    outlast-old-index keep-old-reservations)
+  sim_catches("--clears --seeds 5000"
+    fresh-clear await-every-shard await-clears withhold-cleared
+    leave-cleared-to-writer sweep-only-settled tell-clears-again)
+  sim_catches("--disks --seeds 5000"
+    check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
+    hold-busy-pages drop-only-written evict-disk-by-commit scrub-disk
+    write-out-before-going move-pins-at-shutdown)
+  sim_catches("--disks --backups --seeds 500"
+    doubt-unclosed-disk doubt-old-disk keep-doubt)
+  sim_catches("--disks --clears --seeds 500" clear-on-disk)
+  sim_catches("--kept-pools --backups --seeds 500" keep-observed-commits)
 elseif(POOLKV_SANITIZE)
   add_test(NAME sim_kept_pools COMMAND poolkv-sim --kept-pools --seeds 30)
   add_test(NAME sim_clears COMMAND poolkv-sim --clears --kept-pools --seeds 15)

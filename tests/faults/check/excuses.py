@@ -21,6 +21,10 @@ class Excuses:
                     self._evictions[value].append(note)
         self.disasters = disasters(history)
         self._troubles = troubles(history)
+        self._late_troubles = defaultdict(list)
+        for note in found_damages(history):
+            span = self._earliest_commit(note), next_repair(history, note["t"])
+            self._late_troubles[keys[note["event"]["digest"]]].append(span)
 
     def evicted_from(self, key: str, put: Operation) -> int:
         """The earliest time at which the value can have been evicted for its room."""
@@ -35,9 +39,10 @@ class Excuses:
     def was_lost(self, key: str, put: Operation) -> bool:
         return any(put.call < end for end in self.disasters) and self._ended("loss", key, put)
 
-    def may_displace(self, put: Operation) -> bool:
+    def may_displace(self, key: str, put: Operation) -> bool:
         """`if_absent` may evict a value only if one of its holders has failed."""
-        overlaps = (start < put.returned and put.call < end for start, end in self._troubles)
+        spans = self._troubles + self._late_troubles.get(key, [])
+        overlaps = (start < put.returned and put.call < end for start, end in spans)
         return put.result != "ok" or any(overlaps)
 
     def _evictions_of(self, key: str, put: Operation) -> list[dict]:
@@ -55,11 +60,30 @@ class Excuses:
         return self.ends[how].get((key, size_of(put.value)), 0) > put.call
 
 
+def next_repair(history: History, after: int) -> int:
+    return min(
+        (note["t"] for note in history.notes["repaired"] if note["t"] > after), default=NEVER
+    )
+
+
+def found_damages(history: History) -> list[dict]:
+    """A copy on a disk that was harmed fails only when it is read, perhaps after a full repair."""
+
+    def was_harmed(told: dict) -> bool:
+        harms = history.notes["disks_harmed"]
+        return any(
+            harm["t"] < told["t"] and told["event"]["owner"] in harm["nodes"] for harm in harms
+        )
+
+    events = history.notes["event"]
+    return [note for note in events if note["event"]["event"] == "bad_copy" and was_harmed(note)]
+
+
 def troubles(history: History) -> list[tuple[int, int]]:
     """From each fault to the next full repair."""
-    repairs, starts = [note["t"] for note in history.notes["repaired"]], {}
+    starts = {}
     for start in sorted(note["t"] for note in history.notes["fault"]):
-        starts.setdefault(min((t for t in repairs if t > start), default=NEVER), start)
+        starts.setdefault(next_repair(history, start), start)
     return [(start, end) for end, start in starts.items()]
 
 

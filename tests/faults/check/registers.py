@@ -59,7 +59,7 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
                 erasers.append(max(op.call, earliest_end))
             continue
         put = entry("put_if_absent" if op.if_absent else "put", op, value=op.value, pin=op.pin)
-        put.update(ends, may_displace=excuses.may_displace(op))
+        put.update(ends, may_displace=excuses.may_displace(key, op))
         if op.result != "ok":
             put["return"] = max(op.call, first_seen[op.value])
         entries.append(put)

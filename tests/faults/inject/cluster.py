@@ -12,6 +12,7 @@ from pathlib import Path
 
 from faults.inject.disk import Disk
 from faults.inject.network import make_network
+from faults.inject.owner_disk import OwnerDisk
 from faults.inject.process import Daemon, Process, with_flag
 from faults.inject.sandbox import Unsupported
 from faults.record.tool import PATIENCE, Stuck, Tool, wait_for
@@ -34,6 +35,7 @@ class Shape:
     spread_from: int = 0  # With fewer owners, one master leads all shards.
     released: bool = False  # The daemons begin as those of the last release.
     keepers: bool = False  # Without them, each end of an owner is that of its pool.
+    disk: str = ""  # The size of each owner's, if they have any.
 
 
 class Master(Daemon):
@@ -49,6 +51,7 @@ class Owner(Daemon):
     zone: str = ""
     socket: str
     keeper: Process  # Started only if the shape has keepers.
+    disk: OwnerDisk  # Only if the shape has disks.
     out_of_service = False  # The operator has taken it out, so the status need not miss it.
 
     def start(self):
@@ -246,6 +249,10 @@ class Cluster:
         address, http = self.network.new_address(host), self.network.new_address(host)
         owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket
+        if self.shape.disk:
+            owner.disk = OwnerDisk(self._scratch / host)
+            flags = ["--disk", str(owner.disk.data), "--disk-size", self.shape.disk]
+            owner.argv = owner.disk.shim.command([*owner.argv, *flags])
         keeping = [self.programs / "poolkv-keeper", "--socket", f"{socket}.keeper"]
         owner.keeper = Process(f"{host}-keeper", keeping, self._record)
         return owner

@@ -7,6 +7,7 @@ import random
 import shutil
 import struct
 from pathlib import Path
+from typing import BinaryIO
 
 from faults.inject import sandbox
 from faults.inject.sandbox import Unsupported, shell
@@ -118,9 +119,12 @@ class Disk:
 
 def flip_bit(path: Path, chance: random.Random):
     with path.open("r+b") as file:
-        offset = chance.randrange(written_length(path))
-        flipped = os.pread(file.fileno(), 1, offset)[0] ^ (1 << chance.randrange(8))
-        os.pwrite(file.fileno(), bytes([flipped]), offset)
+        flip_bit_at(file, chance.randrange(written_length(path)), chance)
+
+
+def flip_bit_at(file: BinaryIO, offset: int, chance: random.Random) -> None:
+    flipped = os.pread(file.fileno(), 1, offset)[0] ^ (1 << chance.randrange(8))
+    os.pwrite(file.fileno(), bytes([flipped]), offset)
 
 
 def written_length(path: Path) -> int:

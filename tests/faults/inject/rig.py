@@ -28,6 +28,9 @@ class Rig:
         self.stores = stores  # The run's own client on each owner.
         self.random = random.Random(seed)
         self.losable_machines = cluster.shape.replicas - 1
+        # If set, no other machine loses anything. Damage on a disk lies hidden until it is read,
+        # so a fleet that seems whole again may not survive the loss of a second one.
+        self.unlucky_machine: str | None = None
         self.has_ballast = False
         self.faults_in_force: list[str] = []  # From their start until they are wholly healed.
         self.passed_over: Counter[str] = Counter()  # How often each fault was unsuitable.
@@ -51,7 +54,7 @@ class Rig:
         return self.free(self.cluster.leaders())[0]
 
     def machine(self) -> list[Owner]:
-        machine = self.any(self.cluster.owners).machine
+        machine = self.unlucky_machine or self.any(self.cluster.owners).machine
         return [owner for owner in self.cluster.owners if owner.machine == machine]
 
     def zone(self) -> list[Owner]:
@@ -103,8 +106,15 @@ class Rig:
     def lose_pool(self, owner: Owner):
         if len(self._lost_machines | {owner.machine}) > self.losable_machines:
             raise Unsuitable
+        if self.unlucky_machine not in (None, owner.machine):
+            raise Unsuitable
         self._lost_machines.add(owner.machine)
         self.log.write("pool_lost", machine=owner.machine)
+
+    def lose_all_pools(self) -> None:
+        """That excuses each loss that is told, of any value that has been put so far."""
+        for owner in self.cluster.owners:
+            self.log.write("pool_lost", machine=owner.machine)
 
     def damage_disk(self, master: Master):
         shape = self.cluster.shape

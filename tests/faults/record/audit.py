@@ -154,6 +154,12 @@ def check_chain_comes_whole(store: RecordedStore, keys: list[str], largest: int)
             raise Stuck(f"a restore ended after {length} of {len(keys)} pinned blocks")
 
 
+def saved_bytes(owner: dict) -> range:
+    """One number, unless it has a disk: any value there may be in memory too."""
+    in_memory, on_disk = owner["saved_bytes"], (owner["disk"] or {}).get("saved_bytes", 0)
+    return range(max(in_memory, on_disk), in_memory + on_disk + 1)
+
+
 def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str]):
     """Every value has R holders on distinct machines, and the owners hold exactly those bytes."""
 
@@ -169,8 +175,8 @@ def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str
             values += 1
             for name in placement.owners:
                 expected[name] += placement.size
-        held = {owner["name"]: owner["saved_bytes"] for owner in status["owners"]}
-        if (held, status["values"]) != (expected, values):
+        held = {owner["name"]: saved_bytes(owner) for owner in status["owners"]}
+        if status["values"] != values or any(expected[name] not in held[name] for name in held):
             return f"{status['values']} values in {held}, but the keys have {values} in {expected}"
         return None
 
@@ -235,6 +241,11 @@ def check_nothing_is_left(store: RecordedStore, tool: Tool, keys: list[str]):
     def complaint():
         status = tool.status()
         used = [(o["name"], use, o[use]) for o in status["owners"] for use in USES if o[use]]
+        used += [
+            (o["name"], "disk", o["disk"])
+            for o in status["owners"]
+            if (o["disk"] or {}).get("copies")
+        ]
         return (status["values"] or used) and f"{status['values']} values, and {used}"
 
     delete(store, keys + PROBES)

@@ -12,6 +12,8 @@ from faults.record.buffers import Buffers
 from faults.record.log import Log
 
 NOISE = random.Random(0).randbytes(9 << 20)
+PAGE = 4096
+CRC32C_POLYNOMIAL = 0x82F63B78
 PLACEMENT_SHARE = 0.05  # Of the acknowledged writes, whose holders are then written down.
 PLACEMENT_TIMEOUT = 0.05
 ERRORS = {poolkv.Retry: "retry", poolkv.Refused: "refused", poolkv.OutcomeUnknown: "unknown"}
@@ -21,6 +23,16 @@ def fresh_value(size: int) -> bytes:
     """Differs all along its length from any other, so that a torn value matches none."""
     start = random.randrange(len(NOISE) - size)
     return (random.randbytes(16) + NOISE[start : start + size])[:size]
+
+
+def colliding_value(size: int) -> bytes:
+    """All of one size have the same CRC32C, since each page begins with bytes and their own."""
+    head = random.randbytes(16)
+    crc = 0
+    for bit in (byte >> shift & 1 for byte in head for shift in range(8)):
+        crc = crc >> 1 ^ (CRC32C_POLYNOMIAL if crc & 1 != bit else 0)
+    head += crc.to_bytes(4, "little")
+    return b"".join(head + NOISE[at + len(head) : at + PAGE] for at in range(0, size, PAGE))
 
 
 def name_of(data) -> str:

@@ -28,6 +28,7 @@ WORKLOADS = {
     "large": workloads.Large,
     "engine": workloads.Engine,
     "restorer": workloads.Restorer,
+    "shelver": workloads.Shelver,
     "tenant": workloads.Tenant,
     "clearer": workloads.Clearer,
     "tile-reader": workloads.TileReader,

@@ -7,7 +7,7 @@ import random
 import time
 
 from faults.record.buffers import Buffers
-from faults.record.store import RecordedStore, fresh_value
+from faults.record.store import RecordedStore, colliding_value, fresh_value
 
 KIB = 1024
 
@@ -37,6 +37,9 @@ SPOILED = family("spoiled", 50)
 TILES = family("tile", 60)
 LONG_CHAIN = family("long", 100)
 LONG_CHAIN_BLOCKS = 256 * KIB, 512 * KIB
+SHELVED = family("shelved", 400)
+UNTOUCHED = family("untouched", 200)  # By the workers.
+SHELVED_BLOCKS = 4 * KIB, 64 * KIB, 128 * KIB, 512 * KIB
 # About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
 FLOODED = family("flooded", 12_000)
 # For batches beyond the limits: BULKY holds more than a worker's budget, and WIDE has more keys
@@ -52,7 +55,9 @@ LARGEST = {
 HOT = STEADY + PINNED + LOOSE + EITHER
 USUAL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, *CHAINS, *LARGE)]
 USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED, *TILES, *LONG_CHAIN]
-ALL_KEYS = USUAL_KEYS + FLOODED
+# An audit looks at these only after their workload.
+FURTHER_KEYS = {"flood": FLOODED, "shelver": SHELVED + UNTOUCHED}
+ALL_KEYS = [*itertools.chain(USUAL_KEYS, *FURTHER_KEYS.values())]
 # All of those are in the default namespace. These are by the name of theirs.
 TENANTS = {name: family(name, 32) for name in ("fickle", "settled")}
 
@@ -317,6 +322,38 @@ class Restorer(Workload):
     def write(self, key: str) -> None:
         value = fresh_value(self.size(*RESTORED_BLOCKS))
         self.store.put_in_place(key, value, pin=False, commits=lambda _: True)
+
+
+class Shelver(Workload):
+    """Any call on blocks that mostly lie on the disks, and that no CRC can tell apart."""
+
+    def step(self) -> None:
+        start = self.random.randrange(len(SHELVED))
+        keys = SHELVED[start : start + self.size(1, 7)]
+        weights = {self.view: 5, self.copy_out: 5, self.save: 3, self.overwrite: 2, self.delete: 1}
+        self.random.choices([*weights], [*weights.values()])[0](keys)
+        self.release(time.monotonic())
+
+    def blocks(self, keys: list[str]) -> list[bytes]:
+        return [colliding_value(self.random.choice(SHELVED_BLOCKS)) for _ in keys]
+
+    def view(self, keys: list[str]) -> None:
+        self.hold(keys, self.store.get(keys), self.random.expovariate(100))
+
+    def copy_out(self, keys: list[str]) -> None:
+        if self.chance(0.5):
+            self.store.match(keys, exact=self.chance(0.5))
+        pages = Buffers([max(SHELVED_BLOCKS)] * len(keys), self.random)
+        self.store.scatter("restore_into", keys, pages, cramped=False)
+
+    def save(self, keys: list[str]) -> None:
+        self.store.put(keys, self.blocks(keys), pin=self.chance(0.05), if_absent=True)
+
+    def overwrite(self, keys: list[str]) -> None:
+        self.store.put(keys, self.blocks(keys))
+
+    def delete(self, keys: list[str]) -> None:
+        self.store.delete(keys[:1])
 
 
 class Tenant(Workload):
