@@ -14,9 +14,9 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 
 from filling import Share, shares_of
-from reboots import boot, shut_down
 
 from harness import KIB, Cluster, Node
+from reboots import boot, shut_down
 
 FILL, LEAST_KEPT, LEAST_KEPT_ON_DISKS = 0.95, 0.99, 0.95
 

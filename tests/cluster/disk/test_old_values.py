@@ -4,6 +4,10 @@ import shutil
 from pathlib import Path
 
 import pytest
+from roll_calls import assert_none_elects
+
+import poolkv
+from harness import PATIENCE, Cluster, payload
 from reboots import (
     Start,
     await_call_for_order,
@@ -14,10 +18,6 @@ from reboots import (
     shut_down,
     start_with_disks,
 )
-from roll_calls import assert_none_elects
-
-import poolkv
-from harness import PATIENCE, Cluster, payload
 
 KEYS = ("deleted", "overwritten")
 

@@ -1,6 +1,8 @@
 """Values come back from the disks when their machines do."""
 
 import pytest
+
+from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
 from reboots import (
     Start,
     await_call_for_order,
@@ -11,8 +13,6 @@ from reboots import (
     shut_down,
     start_with_disks,
 )
-
-from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
 
 VALUES = {f"value/{number}": payload(number, 1 + number * 7919) for number in range(24)}
 PINS = {f"pin/{number}": payload(-number, 64 * KIB) for number in range(12)}
