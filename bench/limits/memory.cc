@@ -2,10 +2,10 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/checked_copy.h"
 #include "base/checksum.h"
 #include "bench/limits/limits.h"
 #include "bench/remote/bare_tcp.h"
-#include "client/copy/checked_copy.h"
 
 namespace poolkv::bench {
 namespace {
@@ -19,9 +19,9 @@ struct Pass {
 
 constexpr Pass kPasses[] = {
     {"copy", [](ByteSpan from, std::byte* to) { std::memcpy(to, from.data(), from.size()); }},
-    {"uncached_copy", client::copy_uncached},
+    {"uncached_copy", copy_uncached},
     {"checksum", [](ByteSpan from, std::byte* to) { *to = static_cast<std::byte>(crc32c(from)); }},
-    {"checked_copy", [](ByteSpan from, std::byte* to) { client::copy_out_of_pool(from, to); }},
+    {"checked_copy", [](ByteSpan from, std::byte* to) { copy_out_of_pool(from, to); }},
 };
 
 // Each thread goes round a part of its own, and all count the bytes of one common stretch of time.

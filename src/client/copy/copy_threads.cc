@@ -1,8 +1,8 @@
 #include "client/copy/copy_threads.h"
 
+#include "base/checked_copy.h"
 #include "base/checksum.h"
 #include "base/scheduling.h"
-#include "client/copy/checked_copy.h"
 #include "client/threads.h"
 
 namespace poolkv::client {

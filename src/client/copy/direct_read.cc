@@ -180,7 +180,6 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
       break;
     }
     if (count > 0) {
-      returned.bytes += std::min(count, room.bytes_of_values());
       note_bytes(count, !std::exchange(has_begun, true));
       continue;
     }
@@ -192,6 +191,7 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
   }
   flowing_links_ -= has_begun ? 1 : 0;
   returned.outcome = outcome;
+  returned.bytes = replies.bytes_of_values();
   returned.replies = replies.position();
   returned.took = Clock::now() - began;
   returned.backlog = replies.backlog();

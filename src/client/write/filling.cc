@@ -1,8 +1,8 @@
 #include "client/write/filling.h"
 
+#include "base/checked_copy.h"
 #include "base/checksum.h"
 #include "base/scheduling.h"
-#include "client/copy/checked_copy.h"
 #include "client/errors.h"
 #include "client/write/writable_rooms.h"
 

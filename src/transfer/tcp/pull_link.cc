@@ -1,6 +1,6 @@
 #include "transfer/tcp/pull_link.h"
 
-#include "base/checksum.h"
+#include "base/checked_copy.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -12,6 +12,13 @@ constexpr int kMostSweepsToConnect = 16;
 
 // A link that is never idle is timed all the same.
 constexpr Duration kLongestTiming = 50ms;
+
+// The kernel copies much faster to a buffer that stays in the core's cache than to the pool. From
+// there, the pass that takes the checksum stores the bytes at hardly any further cost.
+MutableByteSpan staging_buffer() {
+  thread_local Bytes buffer(128 * kKiB);
+  return buffer;
+}
 
 }  // namespace
 
@@ -230,8 +237,11 @@ void PullLink::take_abandoned() {
 
 Link::Next PullLink::read_replies() {
   for (size_t moved = 0; moved < kBytesPerTurn;) {
-    ReplyStream::Room room = replies_->room(*this);
-    const auto count = channel_->read(room.parts());
+    std::optional<ReplyStream::Room> room;
+    if (!is_staged()) {
+      room = replies_->room(*this);
+    }
+    const auto count = room ? channel_->read(room->parts()) : channel_->read(staging_buffer());
     if (!count) {
       return Next::kClose;
     }
@@ -241,16 +251,26 @@ Link::Next PullLink::read_replies() {
     last_heard_ = Clock::now();
     first_heard_ = std::min(first_heard_, last_heard_.load());
     moved += std::max<size_t>(*count, kKiB);
-    const uint64_t of_values = std::min(*count, room.bytes_of_values());
-    bytes_received_ += of_values;
-    context_.bytes_received += of_values;
-    if (!replies_->received(room, *count, *this)) {
+    const bool is_sound = room ? replies_->received(*room, *count, *this)
+                               : replies_->received(staging_buffer().first(*count), *this);
+    count_bytes();
+    if (!is_sound) {
       return reject();
     }
     is_within_chunk_ = replies_->is_within_chunk();
     give_way_to_reads();
   }
   return Next::kMoreToDo;
+}
+
+// Not for a read, whose worker is about to want the bytes in the cache.
+bool PullLink::is_staged() const {
+  return lane() > Urgency::kLargeRead && best_checksum_kernel() != nullptr;
+}
+
+void PullLink::count_bytes() {
+  const uint64_t bytes = replies_->bytes_of_values();
+  context_.bytes_received += bytes - bytes_received_.exchange(bytes);
 }
 
 std::optional<uint32_t> PullLink::awaited(AskId ask) {
@@ -265,10 +285,12 @@ std::span<const MutableByteSpan> PullLink::places(AskId ask) {
 
 void PullLink::on_bytes(AskId ask, ByteSpan bytes) {
   Receipt& receipt = receipts_.at(ask);
-  receipt.checksum = crc32c(bytes, receipt.checksum);
+  receipt.checksum = is_staged() ? copy_into_pool(bytes, receipt.unfilled.data(), receipt.checksum)
+                                 : crc32c(bytes, receipt.checksum);
   receipt.unfilled = receipt.unfilled.subspan(bytes.size());
   if (receipt.unfilled.empty()) {
     is_within_chunk_ = false;  // The time that the listener takes is not the link's.
+    count_bytes();
     const bool in_time = last_heard_.load() < receipt.deadline;
     end_piece(ask, in_time ? PullResult::kComplete : PullResult::kUnreachable);
   }

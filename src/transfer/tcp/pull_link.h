@@ -1,5 +1,5 @@
-// The receiver's end of a link: it asks for pieces, and reads them straight into the pool. While
-// it is lent, it still asks, but a worker reads.
+// The receiver's end of a link: it asks for pieces, and reads them into the pool. While it is
+// lent, it still asks, but a worker reads.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -98,6 +98,8 @@ class PullLink : public Link, private ReplyStream::Receiver {
   void send_asks();
   void take_abandoned();
   Next read_replies();
+  bool is_staged() const;
+  void count_bytes();
   void end_piece(AskId ask, PullResult result);
   void hand_in(const Receipt& receipt, PullResult result);
   void tell_timing();

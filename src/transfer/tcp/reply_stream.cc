@@ -57,7 +57,6 @@ ReplyStream::Room ReplyStream::room(Receiver& receiver) {
       }
     }
   }
-  room.bytes_of_values_ = room.bytes_;
   // The end of a chunk and the next reply take one system call.
   if (room.bytes_ == chunk_left_) {
     room.add(reader_.room());
@@ -69,11 +68,37 @@ bool ReplyStream::received(Room& room, size_t count, Receiver& receiver) {
   for (const iovec* part = room.parts_.data(); count > 0 && chunk_left_ > 0; ++part) {
     const ByteSpan bytes(static_cast<std::byte*>(part->iov_base), std::min(count, part->iov_len));
     count -= bytes.size();
-    chunk_left_ -= bytes.size();
-    if (receiver.awaited(chunk_ask_)) {
-      receiver.on_bytes(chunk_ask_, bytes);
+    take_of_chunk(bytes, receiver);
+  }
+  return take_of_reply(count, receiver);
+}
+
+bool ReplyStream::received(ByteSpan bytes, Receiver& receiver) {
+  while (!bytes.empty()) {
+    const size_t wanted = is_within_chunk() ? chunk_left_ : reader_.room().size();
+    const ByteSpan some = bytes.first(std::min(bytes.size(), wanted));
+    bytes = bytes.subspan(some.size());
+    if (is_within_chunk()) {
+      take_of_chunk(some, receiver);
+      continue;
+    }
+    copy_bytes(some, reader_.room().data());
+    if (!take_of_reply(some.size(), receiver)) {
+      return false;
     }
   }
+  return true;
+}
+
+void ReplyStream::take_of_chunk(ByteSpan bytes, Receiver& receiver) {
+  chunk_left_ -= bytes.size();
+  bytes_of_values_ += bytes.size();
+  if (receiver.awaited(chunk_ask_)) {
+    receiver.on_bytes(chunk_ask_, bytes);
+  }
+}
+
+bool ReplyStream::take_of_reply(size_t count, Receiver& receiver) {
   reader_.received(count);
   if (!reader_.room().empty()) {
     return true;

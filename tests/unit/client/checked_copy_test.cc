@@ -1,4 +1,4 @@
-#include "client/copy/checked_copy.h"
+#include "base/checked_copy.h"
 
 #include <gtest/gtest.h>
 

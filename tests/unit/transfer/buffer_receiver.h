@@ -22,6 +22,9 @@ class BufferReceiver : public ReplyStream::Receiver {
   std::span<const MutableByteSpan> places(AskId ask) override { return {&open_.at(ask), 1}; }
   void on_bytes(AskId ask, ByteSpan bytes) override {
     MutableByteSpan& rest = open_.at(ask);
+    if (bytes.data() != rest.data()) {
+      copy_bytes(bytes, rest.data());
+    }
     rest = rest.subspan(bytes.size());
     if (rest.empty()) {
       open_.erase(ask);

@@ -66,11 +66,37 @@ TEST_F(ReplyStreamTest, AnotherReaderGoesOnFromAnyByte) {
   }
 }
 
+TEST_F(ReplyStreamTest, TakesARunThatWasReadElsewhereInStretchesOfAnyLength) {
+  send(1, ReplyKind::kChunk, "one");
+  send(2, ReplyKind::kChunk, "");
+  send(9, ReplyKind::kChunk, "given up");
+  send(3, ReplyKind::kChunk, "in two ");
+  send(0, ReplyKind::kPong);
+  send(3, ReplyKind::kChunk, "parts");
+  for (size_t length = 1; length <= wire_.size(); ++length) {
+    receiver_.expect(AskId{1}, 3);
+    receiver_.expect(AskId{2}, 0);
+    receiver_.expect(AskId{3}, 12);
+    ReplyStream stream(kKey);
+
+    for (size_t start = 0; start < wire_.size(); start += length) {
+      const size_t count = std::min(length, wire_.size() - start);
+      ASSERT_TRUE(stream.received(std::span(wire_).subspan(start, count), receiver_));
+    }
+
+    EXPECT_TRUE(receiver_.is_done());
+    EXPECT_EQ(receiver_.text(AskId{1}), "one");
+    EXPECT_EQ(receiver_.text(AskId{3}), "in two parts");
+    EXPECT_EQ(stream.bytes_of_values(), 23);
+  }
+}
+
 TEST_F(ReplyStreamTest, AChunkBeyondItsAskIsGarbage) {
   send(1, ReplyKind::kChunk, "too long");
   receiver_.expect(AskId{1}, 7);
   ReplyStream stream(kKey);
   EXPECT_FALSE(feed(stream, wire_));
+  EXPECT_FALSE(ReplyStream(kKey).received(wire_, receiver_));
   EXPECT_EQ(receiver_.text(AskId{1}), std::string(7, '\0'));
 }
 

@@ -6,9 +6,9 @@
 
 #include "base/checksum.h"
 #include "base/checksum_kernels.h"
-#include "client/copy/uncached_copy.h"
+#include "base/uncached_copy.h"
 
-namespace poolkv::client {
+namespace poolkv {
 
 // The checksum is of the bytes that were stored, whoever else writes to either place meanwhile.
 inline uint32_t copy_into_pool(ByteSpan from, std::byte* to, uint32_t so_far = 0,
@@ -36,4 +36,4 @@ inline uint32_t copy_out_of_pool(ByteSpan from, std::byte* to,
   return crc32c(from);  // The target is in no cache.
 }
 
-}  // namespace poolkv::client
+}  // namespace poolkv

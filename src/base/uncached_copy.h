@@ -6,7 +6,7 @@
 #include <emmintrin.h>
 #endif
 
-namespace poolkv::client {
+namespace poolkv {
 
 // To make up for the fence that follows non-temporal stores.
 inline constexpr size_t kLeastUncachedBytes = 16 * kKiB;
@@ -35,4 +35,4 @@ inline void copy_uncached(ByteSpan from, std::byte* to) {
   copy_bytes(from, to);
 }
 
-}  // namespace poolkv::client
+}  // namespace poolkv
