@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/overloaded.h"
 #include "base/scheduling.h"
+#include "base/uncached_copy.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
@@ -467,7 +468,7 @@ bool Daemon::lend_links(WorkerId worker, const protocol::Lent& lent) {
 
 void Daemon::start_move(const Move& move) {
   mover_.post([this, move] {
-    copy_bytes(pool_.bytes(move.from), pool_.bytes(move.to).data());
+    copy_uncached(pool_.bytes(move.from), pool_.bytes(move.to).data());
     tell([&](Time now) { core_.on_moved(move, now); });
     act();
   });
