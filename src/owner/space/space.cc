@@ -34,6 +34,9 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, needed, state, queue});
       headroom_.note_allocated(needed, blocks_.total(Queue::kFetched).bytes, now);
+      if (state == BlockState::kPending) {
+        end_of_last_put_ = *offset + needed;
+      }
       if (needed >= demand_.first_size) {
         slid_before_demand_ = slider_.bytes_passed();
       }
@@ -58,19 +61,37 @@ void Space::restore(SlotId slot, Extent extent, uint64_t next, BlockState state)
   blocks_.restore(slot, {extent.offset, Time{}, extent.size, room, state}, next);
 }
 
-// The tightest fit. Cached copies are spared while there is plenty of empty space.
+// Cached copies are spared while there is plenty of empty space.
 std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) const {
   const RangeSet& holes = blocks_.layout().holes();
   if (state == BlockState::kPending && would_starve_fetches(size)) {
     return std::nullopt;
   }
   if (holes.bytes() > 2 * headroom_.bytes()) {
-    if (const auto hole = holes.best_fit(size, window_)) {
+    if (const auto hole = choose_range(holes, size, state)) {
       return hole->begin;
     }
   }
-  const auto free = free_ranges().best_fit(size, window_);
+  const auto free = choose_range(free_ranges(), size, state);
   return free ? std::optional(free->begin) : std::nullopt;
+}
+
+// The tightest fit keeps the long ranges for larger blocks. If none have come lately, puts take
+// those ranges and lie together, so that their worker maps a run of them at once.
+std::optional<Range> Space::choose_range(const RangeSet& ranges, uint64_t size,
+                                         BlockState state) const {
+  if (state == BlockState::kPending && size >= headroom_.large_size() && size < kLeastLoneBlock) {
+    const std::optional<Range> next = ranges.containing(end_of_last_put_);
+    if (next && next->begin == end_of_last_put_ && next->size() >= size &&
+        !next->overlaps(window_)) {
+      return next;
+    }
+    if (const auto range =
+            ranges.best_fit(std::clamp(ranges.largest(), size, kRangeForRun), window_)) {
+      return range;
+    }
+  }
+  return ranges.best_fit(size, window_);
 }
 
 // Half of the headroom is for fetches alone, as long as evictions can give a put other room.
