@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "pool/fork_fence.h"
+#include "base/trial.h"
 
 namespace poolkv::client {
 namespace {
@@ -187,6 +188,7 @@ size_t bytes_per_fault(ByteSpan bytes) {
     if (pool::round_up(start, unit) + unit <= start + bytes.size()) {
       return unit;
     }
+ if (TRIAL(OLDMAP)) break;
   }
   return getpagesize();
 }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "owner/space/tuning.h"
+#include "base/trial.h"
 
 namespace poolkv::owner {
 namespace {
@@ -80,7 +81,7 @@ std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) con
 // those ranges and lie together, so that their worker maps a run of them at once.
 std::optional<Range> Space::choose_range(const RangeSet& ranges, uint64_t size,
                                          BlockState state) const {
-  if (state == BlockState::kPending && size >= headroom_.large_size() && size < kLeastLoneBlock) {
+  if (state == BlockState::kPending && !TRIAL(NOFIT) && size >= headroom_.large_size() && size < kLeastLoneBlock) {
     const std::optional<Range> next = ranges.containing(end_of_last_put_);
     if (next && next->begin == end_of_last_put_ && next->size() >= size &&
         !next->overlaps(window_)) {
@@ -98,7 +99,7 @@ std::optional<Range> Space::choose_range(const RangeSet& ranges, uint64_t size,
 bool Space::would_starve_fetches(uint64_t size) const {
   const bool can_evict = !policy_.empty() || blocks_.front(Queue::kAsked);
   const uint64_t for_fetches = free_ranges().bytes() + blocks_.total(Queue::kFetched).bytes;
-  return can_evict && for_fetches < size + headroom_.bytes() / 2;
+  return can_evict && for_fetches < size + headroom_.bytes() / (TRIAL(FETCHROOM) ? 8 : 2);
 }
 
 Duration Space::longest_wait(uint32_t size) const {
@@ -267,7 +268,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
 }
 
 bool Space::is_pressed() const {
-  return demand_.bytes > 0 || blocks_.total(Queue::kAsked).bytes > headroom_.bytes() / 4;
+  return demand_.bytes > 0 || blocks_.total(Queue::kAsked).bytes > headroom_.bytes() / (TRIAL(UNPRESSED) ? 1 : 4);
 }
 
 protocol::Room Space::room(Time now) const {

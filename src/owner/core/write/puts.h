@@ -67,6 +67,8 @@ class Puts {
     Alarms::Handle reminder;
     ExistingValues::Search search;
     Alarms::Handle timeout;
+    Time mark{};
+    Time placed{};
 
     WriteId id() const { return commit.value.id; }
     size_t count(Standing standing) const;
