@@ -178,7 +178,6 @@ class Director {
   void add_fill_sample() const {
     if (const std::optional<Fill> fill = store_.fill()) {
       fill_[0].add(*fill);
-      if (getenv("FILLS")) fprintf(stderr, "\nfill %.3f\n", fill->saved);
     }
   }
 

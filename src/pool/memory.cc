@@ -7,7 +7,6 @@
 
 #include "base/pages.h"
 #include "pool/fork_fence.h"
-#include "base/trial.h"
 
 namespace poolkv::pool {
 namespace {
@@ -85,7 +84,7 @@ void map_ahead(ByteSpan bytes) {
   while (!bytes.empty()) {
     const size_t passed = reinterpret_cast<uintptr_t>(bytes.data()) % kFaultAroundBytes;
     const ByteSpan stretch = bytes.first(std::min(bytes.size(), kFaultAroundBytes - passed));
-    touch_pages(TRIAL(OLDMAP) ? stretch.first(1) : stretch.last(1));
+    touch_pages(stretch.last(1));
     bytes = bytes.subspan(stretch.size());
   }
 }

@@ -15,7 +15,6 @@
 
 #include "base/check.h"
 #include "pool/fork_fence.h"
-#include "base/trial.h"
 
 namespace poolkv::client {
 namespace {
@@ -188,7 +187,6 @@ size_t bytes_per_fault(ByteSpan bytes) {
     if (pool::round_up(start, unit) + unit <= start + bytes.size()) {
       return unit;
     }
- if (TRIAL(OLDMAP)) break;
   }
   return getpagesize();
 }

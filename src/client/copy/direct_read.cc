@@ -6,8 +6,6 @@
 #include "base/poll_budget.h"
 #include "client/copy/scatter.h"
 #include "transfer/tcp/reply_stream.h"
-#include "base/trial.h"
-#include "base/checksum_kernels.h"
 
 namespace poolkv::client {
 
@@ -83,18 +81,12 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
 
   // No chunk is longer than what its ask awaits, so it never reaches the next piece's places.
   std::span<const MutableByteSpan> places(AskId ask) override {
-    if (TRIAL(DRING)) {
-      thread_local std::byte* ring = static_cast<std::byte*>(aligned_alloc(4096, TRIAL(DRING) * kKiB));
-      thread_local MutableByteSpan place;
-      place = {ring, std::min<size_t>(TRIAL(DRING) * kKiB, places_[progress_[index_of(ask)].place].size())};
-      return {&place, 1};
-    }
     return std::span(places_).subspan(progress_[index_of(ask)].place);
   }
 
   void on_bytes(AskId ask, ByteSpan bytes) override {
     Progress& progress = progress_[index_of(ask)];
-    progress.checksum = TRIAL(DRING) && !bytes.empty() ? best_checksum_kernel()->copy(bytes, places_[progress.place].data(), progress.checksum) : crc32c(bytes, progress.checksum);
+    progress.checksum = crc32c(bytes, progress.checksum);
     progress.left -= bytes.size();
     left_ -= bytes.size();
     if (progress.left > 0) {

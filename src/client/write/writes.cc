@@ -7,7 +7,6 @@
 #include "client/read/lookup.h"
 #include "client/write/commits.h"
 #include "client/write/filling.h"
-#include "base/trial.h"
 
 namespace poolkv {
 namespace {
@@ -117,9 +116,7 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
       }
     }
   }
-  const Time t0 = Clock::now();
   commits.reset();
-  trial_note("end", t0);
   return std::move(results_);
 }
 
@@ -138,7 +135,7 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
     window.push_back(waiting_.front());
     bytes += sizes_[window.back()];
     waiting_.pop_front();
-  } while (!waiting_.empty() && (!TRIAL(WINDOW) || bytes < TRIAL(WINDOW) * kMiB) && has_room(window.size(), bytes, owner.limits()) &&
+  } while (!waiting_.empty() && has_room(window.size(), bytes, owner.limits()) &&
            bytes + sizes_[waiting_.front()] <= share);
   while ((commits.bytes_in_flight() + bytes > share || owner.channel().is_crowded()) &&
          commits.finish_oldest()) {
@@ -148,10 +145,7 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
 
 void PutBatch::put_window(Attachment& owner, Commits& commits) {
   const std::vector<size_t> window = take_window(owner, commits);
-  const Time t0 = Clock::now();
   auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_, search_until_, patience_);
-  trial_note("reserve", t0);
-  const Time t1 = Clock::now();
   if (!rooms) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;
@@ -172,7 +166,6 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
     }
   }
   const std::vector<Result<uint32_t>> checksums = fill(fillings, deadline_);
-  trial_note("fill", t1);
   auto next_checksum = checksums.begin();
   std::vector<Filled> filled;
   std::vector<size_t> unwritten;

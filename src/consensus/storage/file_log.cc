@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/format_mark.h"
-#include "base/trial.h"
 
 namespace poolkv::consensus {
 
@@ -163,7 +162,7 @@ Result<> FileLog::update_manifest(Position start, bool durably) {
 
 bool FileLog::needs_new_segment(size_t bytes) {
   return !segment_ || (offset_ > 0 && offset_ + bytes > kSegmentBytes) ||
-         (!TRIAL(OLDLOG) && !is_segment_prewritten_ && offset_ >= kMostGrowth && stock_.has_spare());
+         (!is_segment_prewritten_ && offset_ >= kMostGrowth && stock_.has_spare());
 }
 
 Result<> FileLog::write(ByteSpan records) {

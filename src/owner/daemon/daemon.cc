@@ -10,7 +10,6 @@
 #include "base/scheduling.h"
 #include "base/uncached_copy.h"
 #include "service/units.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 namespace {
@@ -469,7 +468,6 @@ bool Daemon::lend_links(WorkerId worker, const protocol::Lent& lent) {
 
 void Daemon::start_move(const Move& move) {
   mover_.post([this, move] {
-    if (TRIAL(OLDMOVER)) copy_bytes(pool_.bytes(move.from), pool_.bytes(move.to).data()); else
     copy_uncached(pool_.bytes(move.from), pool_.bytes(move.to).data());
     tell([&](Time now) { core_.on_moved(move, now); });
     act();

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "owner/space/tuning.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 namespace {
@@ -35,9 +34,6 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, needed, state, queue});
       headroom_.note_allocated(needed, blocks_.total(Queue::kFetched).bytes, now);
-      if (state == BlockState::kPending) {
-        end_of_last_put_ = *offset + needed;
-      }
       if (needed >= demand_.first_size) {
         slid_before_demand_ = slider_.bytes_passed();
       }
@@ -62,44 +58,26 @@ void Space::restore(SlotId slot, Extent extent, uint64_t next, BlockState state)
   blocks_.restore(slot, {extent.offset, Time{}, extent.size, room, state}, next);
 }
 
-// Cached copies are spared while there is plenty of empty space.
+// The tightest fit. Cached copies are spared while there is plenty of empty space.
 std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) const {
   const RangeSet& holes = blocks_.layout().holes();
   if (state == BlockState::kPending && would_starve_fetches(size)) {
     return std::nullopt;
   }
   if (holes.bytes() > 2 * headroom_.bytes()) {
-    if (const auto hole = choose_range(holes, size, state)) {
+    if (const auto hole = holes.best_fit(size, window_)) {
       return hole->begin;
     }
   }
-  const auto free = choose_range(free_ranges(), size, state);
+  const auto free = free_ranges().best_fit(size, window_);
   return free ? std::optional(free->begin) : std::nullopt;
-}
-
-// The tightest fit keeps the long ranges for larger blocks. If none have come lately, puts take
-// those ranges and lie together, so that their worker maps a run of them at once.
-std::optional<Range> Space::choose_range(const RangeSet& ranges, uint64_t size,
-                                         BlockState state) const {
-  if (state == BlockState::kPending && !TRIAL(NOFIT) && size >= headroom_.large_size() && size < kLeastLoneBlock) {
-    const std::optional<Range> next = ranges.containing(end_of_last_put_);
-    if (next && next->begin == end_of_last_put_ && next->size() >= size &&
-        !next->overlaps(window_)) {
-      return next;
-    }
-    if (const auto range =
-            ranges.best_fit(std::clamp(ranges.largest(), size, kRangeForRun), window_)) {
-      return range;
-    }
-  }
-  return ranges.best_fit(size, window_);
 }
 
 // Half of the headroom is for fetches alone, as long as evictions can give a put other room.
 bool Space::would_starve_fetches(uint64_t size) const {
   const bool can_evict = !policy_.empty() || blocks_.front(Queue::kAsked);
   const uint64_t for_fetches = free_ranges().bytes() + blocks_.total(Queue::kFetched).bytes;
-  return can_evict && for_fetches < size + headroom_.bytes() / (TRIAL(FETCHROOM) ? 8 : 2);
+  return can_evict && for_fetches < size + headroom_.bytes() / 2;
 }
 
 Duration Space::longest_wait(uint32_t size) const {
@@ -268,7 +246,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
 }
 
 bool Space::is_pressed() const {
-  return demand_.bytes > 0 || blocks_.total(Queue::kAsked).bytes > headroom_.bytes() / (TRIAL(UNPRESSED) ? 1 : 4);
+  return demand_.bytes > 0 || blocks_.total(Queue::kAsked).bytes > headroom_.bytes() / 4;
 }
 
 protocol::Room Space::room(Time now) const {

@@ -88,7 +88,6 @@ class Space {
 
  private:
   std::optional<uint64_t> choose_place(uint64_t size, BlockState state) const;
-  std::optional<Range> choose_range(const RangeSet& ranges, uint64_t size, BlockState state) const;
   bool would_starve_fetches(uint64_t size) const;
 
   void set_queue(SlotId slot, Queue queue, Time now);
@@ -119,7 +118,6 @@ class Space {
   Compactor compactor_{blocks_};
   Slider slider_{blocks_};
   Demand demand_;
-  uint64_t end_of_last_put_ = 0;
   uint64_t slid_before_demand_ = 0;  // How far the slider had gone when the first waiter came.
   Time reviewed_at_;
   Time awaits_quotas_until_;

@@ -25,13 +25,6 @@ inline constexpr uint64_t kMostEvictedAhead = 8;
 // The most that cached copies which are read again may take from saved values.
 inline constexpr uint64_t kMostHotCopies = 64;
 
-// ---- Allocation. journal/runs.md has these trials.
-
-// A run of puts begins in a free range of this size, or else in the largest.
-inline constexpr uint64_t kRangeForRun = 8 * kMiB;
-// Such a block is mostly mapped in huge pages, even by itself.
-inline constexpr uint64_t kLeastLoneBlock = 4 * kMiB;
-
 // ---- Eviction.
 
 // An eviction or a fetch takes less than this, unless a shard fails over or a worker holds on.

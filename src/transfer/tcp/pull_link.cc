@@ -1,7 +1,6 @@
 #include "transfer/tcp/pull_link.h"
 
 #include "base/checked_copy.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -17,7 +16,7 @@ constexpr Duration kLongestTiming = 50ms;
 // The kernel copies much faster to a buffer that stays in the core's cache than to the pool. From
 // there, the pass that takes the checksum stores the bytes at hardly any further cost.
 MutableByteSpan staging_buffer() {
-  thread_local Bytes buffer((TRIAL(RING) ? TRIAL(RING) : 128) * kKiB);
+  thread_local Bytes buffer(128 * kKiB);
   return buffer;
 }
 
@@ -237,7 +236,7 @@ void PullLink::take_abandoned() {
 }
 
 Link::Next PullLink::read_replies() {
-  for (size_t moved = 0; moved < kBytesPerTurn * (lane() == Urgency::kSave && TRIAL(TURN) ? 8 : 1);) {
+  for (size_t moved = 0; moved < kBytesPerTurn;) {
     std::optional<ReplyStream::Room> room;
     if (!is_staged()) {
       room = replies_->room(*this);
@@ -266,7 +265,7 @@ Link::Next PullLink::read_replies() {
 
 // Not for a read, whose worker is about to want the bytes in the cache.
 bool PullLink::is_staged() const {
-  return !TRIAL(NORING) && lane() > Urgency::kLargeRead && best_checksum_kernel() != nullptr;
+  return lane() > Urgency::kLargeRead && best_checksum_kernel() != nullptr;
 }
 
 void PullLink::count_bytes() {
@@ -317,7 +316,6 @@ void PullLink::hand_in(const Receipt& receipt, PullResult result) {
   if (const auto pulled =
           listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum)) {
     events_.emplace_back(*pulled);
- if (TRIAL(SINGLY)) tell_events();
     owes_lull_ = true;
   }
 }

@@ -9,8 +9,6 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "transfer/policy/striping.h"
-#include "base/trial.h"
-#include "base/format_mark.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -34,15 +32,6 @@ constexpr Duration kNoteLifetime = 10s;
 
 void Puller::order(Order order) {
   const std::lock_guard lock(orders_mutex_);
-  const Post* post = std::get_if<Post>(&order);
-  Post* last = orders_.empty() ? nullptr : std::get_if<Post>(&orders_.back());
-  if (TRIAL(ONENOTE) && post && last && post->to.incarnation == last->to.incarnation &&
-      format_of(last->note.text) == Format::k11 &&
-      last->note.text.size() + post->note.text.size() <= kMaxNoteBytes) {
-    const ByteSpan body = split_mark(post->note.text).body;
-    last->note.text.insert(last->note.text.end(), body.begin(), body.end());
-    return;
-  }
   orders_.push_back(std::move(order));
 }
 

@@ -1,5 +1,4 @@
 #include "transfer/tcp/serve_link.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -103,7 +102,6 @@ Link::Next ServeLink::read_requests() {
       if (!in_order || !std::visit([this](const auto& what) { return handle(what); }, *request)) {
         return reject();
       }
-      if (TRIAL(SINGLY)) { owes_lull_ |= !events_.empty(); tell_events(); }
     }
     if (reader_.saw_garbage() || replies_.size() > kMaxWaitingReplyBytes) {
       return reject();
@@ -201,7 +199,7 @@ Link::Next ServeLink::write_chunks() {
   if (send_queue_.size() > 1) {
     channel_->set_corked(true);
   }
-  for (size_t moved = 0; moved < kBytesPerTurn * (lane() == Urgency::kSave && TRIAL(TURN) ? 8 : 1);) {
+  for (size_t moved = 0; moved < kBytesPerTurn;) {
     if (chunk_ask_ == AskId{} && outbox_.empty()) {
       std::swap(outbox_, replies_);
       start_chunk();

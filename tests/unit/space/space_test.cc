@@ -54,42 +54,6 @@ TEST(Space, TheLargestValueFitsAmongTheSmallest) {
   fill(pool, 3, 64 * kMiB, BlockState::kSaved);
 }
 
-class ScatteredRoom : public testing::Test {
- protected:
-  static constexpr uint32_t kBlock = 256 * kKiB;
-  static constexpr uint64_t kLongRangeAt = 100 * kBlock;
-
-  // Ten single gaps, and one range for ten blocks.
-  ScatteredRoom() {
-    while (pool_.try_add(kBlock, BlockState::kPinned)) {
-    }
-    for (const auto& [slot, entry] : std::map(pool_.entries())) {
-      if (const uint64_t place = entry.extent.offset / kBlock;
-          place / 10 == 10 || (place < 20 && place % 2 == 0)) {
-        pool_.remove(slot);
-      }
-    }
-  }
-
-  uint64_t place_of(uint32_t size, BlockState state) {
-    return pool_.entries().at(pool_.try_add(size, state).value()).extent.offset;
-  }
-
-  TestPool pool_{64 * kMiB};
-};
-
-TEST_F(ScatteredRoom, ARunOfPutsLiesTogetherWhileFetchesFillTheGaps) {
-  for (uint64_t index = 0; index < 10; ++index) {
-    EXPECT_EQ(place_of(kBlock, BlockState::kPending), kLongRangeAt + index * kBlock);
-    EXPECT_LT(place_of(kBlock, BlockState::kCached), kLongRangeAt);
-  }
-}
-
-TEST_F(ScatteredRoom, ARunLeavesTheLongRangeToLargerBlocks) {
-  EXPECT_EQ(place_of(2 * kBlock, BlockState::kPending), kLongRangeAt);
-  EXPECT_LT(place_of(kBlock, BlockState::kPending), kLongRangeAt);
-}
-
 TEST(Space, StaysFullOnOddSizes) {
   TestPool pool(2 * kGiB);
   Random random(3);

@@ -1,7 +1,6 @@
 #include "owner/core/write/puts.h"
 
 #include "base/sabotage.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -63,7 +62,6 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
                                .removals = context_.namespaces.bound(worker).removals},
                     .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
- if (index + 1 == receipts.size()) put.mark = context_.now;
     if (request.pin && pins_.is_needed(*put.commit.space)) {
       claim_pin(put);
     } else if (request.if_absent && !request.pin && !copy->was_sifted &&
@@ -195,7 +193,6 @@ void Puts::start_again(WriteId id) {
 void Puts::place(Put& put) {
   put.share = credit_of(put).take_to_send(put.commit.value.size);
   put.waited = {};
-  put.placed = context_.now;
   Run own;  // If its worker has gone.
   const WorkerId worker = put.deadline.worker;
   Run& run = runs_.contains(worker) ? runs_.at(worker) : own;
@@ -410,7 +407,6 @@ void Puts::submit(Put& put) {
   if (protocol::names(put.commit.holders, context_.self)) {
     put.offer = Offer(put.copy);
   }
-  if (put.mark != Time{}) { trial_note("copies", put.mark); put.mark = context_.now; }
   put.submitted = true;
   const protocol::Value& value = put.commit.value;
   const Duration held = writes_.is_failing_over(value.key) ? 0s : kUsualDecision;
@@ -427,7 +423,6 @@ void Puts::submit(Put& put) {
 
 void Puts::repay(Put& put) {
   if (std::exchange(put.share, {})) {
-    credit_of(put).note_pace(context_.now - put.placed);
     credit_of(put).note_delivered(put.commit.value.size);
   }
 }
@@ -444,7 +439,6 @@ void Puts::give_up(Put& put, WriteOutcome reason) {
 void Puts::finish(WriteId id, WriteOutcome outcome) {
   auto entry = puts_.extract(id);
   Put& put = entry.mapped();
-  if (put.mark != Time{}) trial_note("commit", put.mark);
   put.receipt.answer(outcome);
   if (put.submitted) {
     repay(put);

@@ -67,8 +67,6 @@ class Puts {
     Alarms::Handle reminder;
     ExistingValues::Search search;
     Alarms::Handle timeout;
-    Time mark{};
-    Time placed{};
 
     WriteId id() const { return commit.value.id; }
     size_t count(Standing standing) const;

@@ -1,5 +1,4 @@
 #include "owner/core/write/reservations.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -64,11 +63,9 @@ void Reservations::sift(const std::shared_ptr<Request>& request) {
     request->stakes.push_back({credits_.of(request->worker).take_to_send(message.sizes[index]),
                                twins_.claim(keys[index])});
   }
-  trial_note("credit", std::exchange(request->mark, Clock::now()));
   request->watch = context_.alarms.set(context_.now + kLongSearch,
                                        [&stakes = request->stakes] { stakes.clear(); });
   existing_.sift(keys, deadline, [this, request](std::vector<bool> is_there) {
-    trial_note("sift", std::exchange(request->mark, Clock::now()));
     request->watch = {};
     is_there.resize(request->message.sizes.size());
     if (workers_.contains(request->worker)) {
@@ -208,7 +205,6 @@ void Reservations::start_filling(WorkerId id, SlotId slot_id) {
 
 void Reservations::close_one(Request& request) {
   if (--request.open == 0 && workers_.contains(request.worker)) {
-    trial_note("room", request.mark);
     context_.host.reply(request.worker, request.reply);
   }
 }

@@ -67,7 +67,6 @@ class Reservations {
     size_t open = 0;
     std::vector<Stake> stakes;  // While its keys are sifted, unless that stalls.
     Alarms::Handle watch;
-    Time mark = Clock::now();
   };
 
   void await_credit(const std::shared_ptr<Request>& request);

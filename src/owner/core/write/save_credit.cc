@@ -1,7 +1,6 @@
 #include "owner/core/write/save_credit.h"
 
 #include <cmath>
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -97,14 +96,6 @@ void SaveCredit::note_delivered(uint32_t size) {
   }
 }
 
-void SaveCredit::note_pace(Duration took) {
-  if (took > 25ms) {
-    slow_until_ = context_.now + kRateFades;
-  } else {
-    prompt_until_ = context_.now + 25ms;
-  }
-}
-
 void SaveCredit::poll() {
   if (has_line() && is_shut()) {
     measured_at_ = context_.now;  // A failover says nothing of the rate.
@@ -140,9 +131,7 @@ void SaveCredit::measure() {
 
 uint64_t SaveCredit::limit() const {
   const auto soon = static_cast<uint64_t>(bytes_per_second() * in_seconds(kCreditLasts));
-  const bool is_prompt = context_.now < prompt_until_ && context_.now >= slow_until_;
-  const bool doubles = TRIAL(CREDIT) == 2 || (TRIAL(CREDIT) && is_prompt);
-  return std::clamp(soon, most_ / kLeastOfMost, doubles ? std::min(2 * most_, kMostCredit) : most_);
+  return std::clamp(soon, most_ / kLeastOfMost, most_);
 }
 
 uint64_t SaveCredit::taken_from_all() const {

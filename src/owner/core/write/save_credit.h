@@ -46,8 +46,6 @@ class SaveCredit {
   [[nodiscard]] Share take_to_send(uint32_t size);
   // The value has been saved, or was there.
   void note_delivered(uint32_t size);
-  // A put has been decided, this long after its commit.
-  void note_pace(Duration took);
 
   // Of a write that came now, and could pass nobody.
   Duration expected_wait() const;
@@ -93,8 +91,6 @@ class SaveCredit {
   double delivered_;
   double seconds_;
   Time measured_at_;
-  Time prompt_until_;
-  Time slow_until_;
 };
 
 }  // namespace poolkv::owner

@@ -7,7 +7,6 @@
 
 #include "base/scattered.h"
 #include "owner/space/tuning.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -16,7 +15,7 @@ std::vector<Incarnation> Placer::probes_for(uint64_t bytes, std::span<const Inca
   const uint64_t bytes_per_probe = std::min(pool_bytes_ / kPoolPerProbe + 1, kMostBytesPerProbe);
   bytes_since_probe_ += bytes;
   const size_t others = live.size() - (std::ranges::binary_search(live, self) ? 1 : 0);
-  const size_t count = std::min({bytes_since_probe_ / bytes_per_probe, TRIAL(PROBES) ? size_t(TRIAL(PROBES)) : kPlacementChoices, others});
+  const size_t count = std::min({bytes_since_probe_ / bytes_per_probe, kPlacementChoices, others});
   bytes_since_probe_ %= bytes_per_probe;
 
   // In turn, so that a small fleet is known in full.
