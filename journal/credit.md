@@ -113,7 +113,7 @@ A host that has just restarted can stall for long enough to shed saves, it seems
 
 ## A run as one thing
 
-It was not built, since a profile leaves it little to gain. This is `conversations-fast` at a seventh to a quarter of its rate on 4 owners, where a save has 24 blocks.
+It was not built then, since a profile left it little to gain. [Later trials](runs.md) bore that out. This is `conversations-fast` at a seventh to a quarter of its rate on 4 owners, where a save has 24 blocks.
 Masters took 45% of the time there, owners 35% and workers 14%.
 
 | Of the owners' threads for saves | |

@@ -63,7 +63,7 @@ While another thread of the worker runs, each unmapping or `mprotect` costs 15 t
 - **`pwrite`** is the best for a lone small value. But the kernel holds the file's lock meanwhile, so a worker that is throttled in the call holds up the others beyond their timeouts. Each client would also keep a file open for each GiB.
 - **Chosen: one mapping for a window.** Rooms that lie together are one run, whose whole huge pages are mapped as such, and up to 32 runs are unmapped at once. Nothing lasts beyond the call.
 - `MADV_POPULATE_READ` took 63 µs for a MiB, and `MADV_POPULATE_WRITE` 235, where a read in each 64 KiB takes 28. Timing those showed that the reads missed a room's last pages, unless it began
-  at a multiple of 64 KiB. That cost 9 µs for each room.
+  at a multiple of 64 KiB. That cost 9 µs for each room. [They missed others too](runs.md#what-was-kept).
 
 A lone value under 2 MiB still pays for its mapping, about 10 µs and 35 µs for each MiB. That is the room that is left. Protection keys could take it, but this machine has none.
 

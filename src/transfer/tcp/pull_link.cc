@@ -13,8 +13,8 @@ constexpr int kMostSweepsToConnect = 16;
 // A link that is never idle is timed all the same.
 constexpr Duration kLongestTiming = 50ms;
 
-// The kernel copies much faster to a buffer that stays in the core's cache than to the pool. From
-// there, the pass that takes the checksum stores the bytes at hardly any further cost.
+// The kernel copies faster to a buffer that stays in the core's cache than to the pool. The pass
+// that takes the checksum then stores the bytes past the cache. See journal/runs.md.
 MutableByteSpan staging_buffer() {
   thread_local Bytes buffer(128 * kKiB);
   return buffer;
