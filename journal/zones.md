@@ -51,3 +51,9 @@ The others get faster, since a quarter of the load goes with the zone. So does a
 
 These cases had never ended in the time that they were given: a dead host's workers took 20 s more to time out. The owners now come back at the end.
 That showed [a bug in the benchmark](bug-295-a-dead-host-counted-as-another.md).
+
+## Three copies in two zones
+
+In 14 of 1,500 seeds of `poolkv-sim --zones`, the p99 of reads went from 3 ms to as much as 27. The one that we traced had R = 3, and its leaders often named both holders of the lost zone.
+A reader ranked those two only against each other, so it asked one that it already suspected before the third, which was well. Now all holders are ranked together, unless a relay is named.
+One seed of 1,600 then failed, at 14 ms. It passed after the next change of timings, before we had traced it.
