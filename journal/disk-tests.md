@@ -32,6 +32,8 @@ Every switch of the tier, and of its restarts, fails some seed. What first looke
 Every block of one size has the same CRC32C, page by page, so any mix of old and new pages would pass a CRC. Damage on a disk lies hidden until it is read, so "the fleet is whole again" no longer means
 that it can lose another machine. Waiting for a lap of the scrub after each fault would take minutes. Instead one machine has all the bad luck of a run, and no loss is ever excused.
 
+The first storm on full disks found [bug 335](bug-335-a-slow-disk-taken-for-hung.md), which 2,000 seeds had not.
+
 Two first demands were wrong, and were changed:
 
 - **That 95% of the values outlast one machine's ailing disks.** 86% did. An owner without a working disk still takes repairs, and what it evicts ends for all holders. That costs hits, as promised, and the floor there is now a half.

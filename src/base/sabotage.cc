@@ -124,6 +124,7 @@ Safeguard named(std::string_view name) {
       {"hold-busy-pages", Safeguard::kHoldBusyPages},
       {"drop-only-written", Safeguard::kDropOnlyWritten},
       {"evict-disk-by-commit", Safeguard::kEvictDiskByCommit},
+      {"spare-slow-disks", Safeguard::kSpareSlowDisks},
       {"scrub-disk", Safeguard::kScrubDisk},
       {"apply-first", Safeguard::kApplyFirst},
       {"quorum-majority", Safeguard::kQuorumMajority},

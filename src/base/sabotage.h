@@ -113,6 +113,7 @@ enum class Safeguard {
   kHoldBusyPages,      // Pages are not used again while the drive may touch them.
   kDropOnlyWritten,    // A saved copy leaves memory without a commit only once it is on the disk,
   kEvictDiskByCommit,  // and the disk only while it is in memory.
+  kSpareSlowDisks,     // Late writes alone never make an owner give a copy up.
   kScrubDisk,          // Every copy there is checked now and then.
   // A disk that outlives its owner.
   kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,

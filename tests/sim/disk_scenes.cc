@@ -52,8 +52,8 @@ void Simulation::outlast_a_hung_disk() {
   world_.log("the disk of " + owner.name() + " hangs");
   set_traffic(true);
   world_.run_for(world_.between(0ms, 100ms));
-  owner.drive()->faults.is_hung = true;
-  world_.run_for(world_.between(owner::kDiskTimeout, 2 * owner::kDiskHangsAfter));
+  owner.drive()->faults = {.is_hung = world_.chance(0.5), .holds_writes = true};
+  world_.run_for(world_.between(owner::kDiskTimeout, 3 * owner::kDiskHangsAfter));
   owner.drive()->faults = {};
   world_.run_for(200ms);
   set_traffic(false);

@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kLookAgainWhileHung = 50ms;
 // By a clock that runs fast.
-constexpr Duration kSoonestHang = (owner::kDiskTimeout + owner::kDiskHangsAfter) * 19 / 20;
+constexpr Duration kSoonestHang = owner::kDiskTimeout * 19 / 20;
 
 bool overlap(const DiskRow& one, const DiskRow& other) {
   const std::vector<uint32_t> pages = pages_of(one);
@@ -84,7 +84,7 @@ void OwnerDrive::excuse_all() {
   excuse([](const DiskRow& /*row*/) { return true; });
 }
 
-// An owner may give up what is asked of a disk that hangs, but no pin.
+// An owner may give up what is asked of a disk whose reads hang, but no pin.
 void OwnerDrive::excuse_while_overdue(DiskOpId id) {
   if (under_way_.contains(id)) {
     excuse([](const DiskRow& row) { return !row.is_pinned; });
@@ -143,6 +143,10 @@ void OwnerDrive::write_pages(DiskOpId id, const Bytes& bytes) {
 }
 
 void OwnerDrive::write_row(DiskOpId id) {
+  if (faults.holds_writes) {
+    owner_.after(kLookAgainWhileHung, [this, id] { write_row(id); });
+    return;
+  }
   const DiskRow& row = under_way_.at(id).row;
   carry_out_clear(row.id);
   if (world_.chance(faults.lost_writes)) {
@@ -233,7 +237,9 @@ void OwnerDrive::begin(DiskOpId id, const Operation& operation) {
                      row.runs.size() <= owner::kMostRunsPerValue && lies_within(row, pages_),
                  "a row does not fit its value, or its disk");
   under_way_[id] = operation;
-  owner_.after(kSoonestHang, [this, id] { excuse_while_overdue(id); });
+  if (!operation.is_write) {
+    owner_.after(kSoonestHang, [this, id] { excuse_while_overdue(id); });
+  }
 }
 
 void OwnerDrive::step(const Action& action) {

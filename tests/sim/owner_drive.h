@@ -14,6 +14,7 @@ class OwnerDrive : public owner::Drive {
   struct Faults {
     bool is_unusable = false;  // From the next start.
     bool is_hung = false;
+    bool holds_writes = false;  // It reads as well as ever.
     bool is_full = false;
     Duration longest_step = 500us;
     double errors = 0;       // The chance of each.

@@ -4,6 +4,9 @@ namespace poolkv::owner {
 namespace {
 
 constexpr uint32_t kRowsInABuffer = kDiskBufferBytes / kRowBytes;
+// Each is a call, and a value whose row is among them waits for all.
+constexpr size_t kRangesAtOnce = 4;
+constexpr size_t kRowsAtOnce = 256;  // The core waits while they are listed.
 constexpr FileRange kBothHeaders{0, offset_of(DiskRowId{0})};
 static_assert(kBothHeaders.size <= kDiskBufferBytes);
 
@@ -107,26 +110,55 @@ void DiskIndex::clear(DiskRowId row) {
 }
 
 Result<> DiskIndex::write_changes(DiskChannel& disk) {
-  const std::lock_guard in_order(writing_);
-  std::unique_lock lock(mutex_);
-  Changes changes = std::exchange(unwritten_, {});
-  lock.unlock();
-  if (Result<> written = write_rows(disk, changes); !written) {
-    write_again(std::move(changes));
-    return written;
-  }
-  for (const auto& [row, bytes] : changes) {
-    unsynced_[row] = bytes;
+  for (auto rows = some_unwritten({}); !rows.empty();
+       rows = some_unwritten(successor(rows.back()))) {
+    if (Result<> written = write_changes(disk, rows); !written) {
+      return written;
+    }
   }
   return {};
 }
 
-// Unless a row has changed again. Those are few, so the core never waits long for the mutex.
-void DiskIndex::write_again(Changes changes) {
+std::vector<DiskRowId> DiskIndex::some_unwritten(DiskRowId first) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [row, bytes] : std::exchange(unwritten_, std::move(changes))) {
-    unwritten_[row] = bytes;
+  std::vector<DiskRowId> rows;
+  size_t ranges = 0;
+  for (auto next = unwritten_.lower_bound(first);
+       next != unwritten_.end() && rows.size() < kRowsAtOnce; ++next) {
+    const bool begins_range = rows.empty() || successor(rows.back()) != next->first;
+    if (begins_range && ++ranges > kRangesAtOnce) {
+      break;
+    }
+    rows.push_back(next->first);
   }
+  return rows;
+}
+
+Result<> DiskIndex::write_changes(DiskChannel& disk, std::span<const DiskRowId> rows) {
+  std::unique_lock lock(mutex_);
+  const auto is_taken = [&](DiskRowId row) { return being_written_.contains(row); };
+  has_written_.wait(lock, [&] { return std::ranges::none_of(rows, is_taken); });
+  Changes changes;
+  for (const DiskRowId row : rows) {
+    if (const auto change = unwritten_.find(row); change != unwritten_.end()) {
+      changes.insert(*change);
+      being_written_.insert(row);
+    }
+  }
+  const uint64_t failed_before = failed_syncs_;
+  lock.unlock();
+  Result<> written = write_rows(disk, changes);
+  lock.lock();
+  for (const auto& [row, bytes] : changes) {
+    being_written_.erase(row);
+    // A sync that has failed meanwhile may have been the one to hear of this write's loss.
+    if (written && failed_syncs_ == failed_before && unwritten_.at(row) == bytes) {
+      unwritten_.erase(row);
+      unsynced_[row] = bytes;
+    }
+  }
+  has_written_.notify_all();
+  return written;
 }
 
 Result<> DiskIndex::sync(DiskChannel& disk, const DiskLabel& label) {
@@ -139,14 +171,21 @@ Result<> DiskIndex::sync_rows(DiskChannel& disk) {
   if (Result<> written = write_changes(disk); !written) {
     return written;
   }
-  std::unique_lock in_order(writing_);
+  std::unique_lock lock(mutex_);
   Changes covered = std::exchange(unsynced_, {});
-  in_order.unlock();
+  lock.unlock();
   Result<> synced = disk.sync(DiskFile::kIndex);
   if (!synced) {
-    in_order.lock();
-    unsynced_.merge(covered);
-    write_again(std::exchange(unsynced_, {}));
+    lock.lock();
+    ++failed_syncs_;
+    // The later changes are few, so the core never waits long for the mutex.
+    for (const Changes* later : {&unsynced_, &unwritten_}) {
+      for (const auto& [row, bytes] : *later) {
+        covered[row] = bytes;
+      }
+    }
+    unsynced_.clear();
+    unwritten_ = std::move(covered);
   }
   return synced;
 }

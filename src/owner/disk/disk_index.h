@@ -1,7 +1,9 @@
 #pragma once
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "owner/disk/disk_process.h"
 #include "owner/disk/index_format.h"
@@ -26,6 +28,8 @@ class DiskIndex {
   void clear(DiskRowId row);
   // Hands the changes so far to the kernel, where they outlast this process.
   Result<> write_changes(DiskChannel& disk);
+  // Only those of these rows, so that a value does not wait behind a mass of clears.
+  Result<> write_changes(DiskChannel& disk, std::span<const DiskRowId> rows);
 
  private:
   using Changes = std::map<DiskRowId, RowBytes>;
@@ -34,18 +38,19 @@ class DiskIndex {
   Result<std::vector<IndexRow>> read_rows(DiskChannel& disk, uint64_t label_id);
   Result<> sync_rows(DiskChannel& disk);
   Result<> write_header(DiskChannel& disk, const DiskLabel& label);
-  void write_again(Changes changes);
+  std::vector<DiskRowId> some_unwritten(DiskRowId first);
 
   const std::string owner_;
   const uint32_t pages_;
   uint64_t header_sequence_ = 0;
   size_t newest_copy_ = 0;
 
-  std::mutex writing_;  // Keeps one row's changes in order, and so may be held for ever.
+  std::mutex mutex_;                   // Never held over a call to the disk.
+  Changes unwritten_;                  // With those that are being written.
+  std::set<DiskRowId> being_written_;  // By one thread each, which keeps a row's changes in order.
+  std::condition_variable has_written_;
   Changes unsynced_;
-
-  std::mutex mutex_;
-  Changes unwritten_;
+  uint64_t failed_syncs_ = 0;
   uint64_t label_id_ = 0;
   uint64_t row_sequence_ = 0;
 };

@@ -222,15 +222,17 @@ void FileDrive::write_values(DiskChannel& disk) {
 std::vector<DiskCompletion> FileDrive::enter_rows(DiskChannel& disk,
                                                   const std::vector<ValueIo*>& written) {
   std::vector<DiskCompletion> completions;
+  std::vector<DiskRowId> rows;
   for (const ValueIo* value : written) {
     const DiskCompletion& completion = completions.emplace_back(value->result_of_write());
     if (completion.result == DiskResult::kDone) {
       DiskRow row = value->row();
       row.hash = completion.hash;
       index_.set(row);
+      rows.push_back(row.id);
     }
   }
-  if (!written.empty() && !succeeded(index_.write_changes(disk))) {
+  if (!rows.empty() && !succeeded(index_.write_changes(disk, rows))) {
     // The core takes these rows for free, and would not clear them when their values end.
     for (size_t i = 0; i < written.size(); ++i) {
       index_.clear(written[i]->row().id);

@@ -56,7 +56,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards void-cleared-grants suspend-hits)
   list(APPEND tests ClearsTest.NothingIsServed* ClearsTest.NothingIsServed*)
   list(APPEND safeguards check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
-                         hold-busy-pages evict-disk-by-commit scrub-disk drop-only-written clear-on-disk)
+                         hold-busy-pages evict-disk-by-commit scrub-disk drop-only-written clear-on-disk
+                         spare-slow-disks)
   list(APPEND tests DiskTier.WrongBytes* DiskTier.AHintOfAnOverwritten* DiskTier.TheRows*
                     DiskTier.AHintOfAValueWhoseEnd* DiskTier.AnOverdueLoad* DiskTier.ThePagesOf*
                     DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*

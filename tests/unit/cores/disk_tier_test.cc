@@ -288,6 +288,19 @@ TEST_F(DiskTier, ADiskThatHangsForLongGivesUpOnlyWhatIsWanted) {
   EXPECT_EQ(ask(0, request(2)), Status::kMissing);
 }
 
+TEST_F(DiskTier, ADiskThatIsOnlyBehindWithItsWritesGivesNothingUp) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_holding_writes(true);
+  rig_.drive(1).set_holding_writes(true);
+  put_more(1);
+  rig_.pass(20s);
+
+  EXPECT_EQ(report().disk->state, DiskState::kStalled);
+  EXPECT_TRUE(has(1));
+  EXPECT_GT(report().disk->hits, 0);
+  EXPECT_EQ(report().disowned_copies, 0);
+}
+
 TEST_F(DiskTier, ThePagesOfAnOverdueWriteStayTakenUntilItEnds) {
   const owner::DiskCopies& disk = rig_.owner(0).copies().disk();
   const uint32_t before = disk.free_pages();

@@ -7,13 +7,17 @@ using owner::DiskResult;
 using owner::DiskRow;
 
 bool MemoryDrive::work_for(owner::Owner& core, Time now) {
-  if (hangs_ || (under_way_.empty() && !is_opening_)) {
+  const auto is_held = [&](const Operation& one) { return holds_writes_ && one.is_write; };
+  if (hangs_ || (std::ranges::all_of(under_way_, is_held) && !is_opening_)) {
     return false;
   }
   if (std::exchange(is_opening_, false)) {
     core.on_disk_opened(owner::DiskContents{label_, {rows_.rbegin(), rows_.rend()}}, now);
   }
-  for (const Operation& operation : std::exchange(under_way_, {})) {
+  std::vector<Operation> due;
+  std::ranges::partition_copy(std::exchange(under_way_, {}), std::back_inserter(under_way_),
+                              std::back_inserter(due), is_held);
+  for (const Operation& operation : due) {
     core.on_disk_done({operation.id, fails_ ? DiskResult::kFailed : operation.run()}, now);
   }
   return true;
@@ -43,7 +47,7 @@ void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
     rows_.push_back(row);
     return DiskResult::kDone;
   };
-  under_way_.push_back({id, /*uses_pool=*/true, run});
+  under_way_.push_back({id, /*uses_pool=*/true, run, /*is_write=*/true});
 }
 
 void MemoryDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) {

@@ -17,6 +17,7 @@ class MemoryDrive : public owner::Drive {
   void detach();
 
   void set_hanging(bool hangs) { hangs_ = hangs; }
+  void set_holding_writes(bool holds) { holds_writes_ = holds; }
   void set_failing(bool fails) { fails_ = fails; }
   void damage(WriteId value) { std::ranges::replace(values_by_page_, value, WriteId{}); }
 
@@ -38,6 +39,7 @@ class MemoryDrive : public owner::Drive {
     owner::DiskOpId id{};
     bool uses_pool = false;
     std::function<owner::DiskResult()> run;
+    bool is_write = false;
   };
 
   std::span<WriteId> values_in(owner::PageRun run) {
@@ -50,6 +52,7 @@ class MemoryDrive : public owner::Drive {
   std::vector<Operation> under_way_;
   bool is_opening_ = false;
   bool hangs_ = false;
+  bool holds_writes_ = false;
   bool fails_ = false;
 };
 

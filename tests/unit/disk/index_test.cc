@@ -62,6 +62,14 @@ TEST_F(IndexOnDisk, SyncsOnlyOnceAFailedClearIsMadeGoodAndKeepsNoRowOfAFailedWri
   EXPECT_THAT(rows_found(), IsEmpty());
 }
 
+TEST_F(IndexOnDisk, AWriteDoesNotDependOnTheClearsOfOtherRows) {
+  fail_writes_beyond(offset_of(DiskRowId{9}));
+  drive_->clear(DiskRowId{9});
+  DiskRow row = row_of(1, {0, 100}, {{1, 1}});
+  EXPECT_EQ(write(row, {0, 100}), DiskResult::kDone);
+  EXPECT_EQ(sync(), DiskResult::kFailed);
+}
+
 TEST_F(IndexOnDisk, HoldsTheLabelOfTheLargestFleet) {
   DiskLabel label{.id = kLabelId, .is_closed_cleanly = true};
   label.observed_commits.resize(protocol::kMaxShards + 1, {.term = Term{3}});

@@ -31,6 +31,8 @@ bool DiskOperations::on_done(const DiskCompletion& completion) {
   bytes_under_way_ -= copy.row.value.size;
   overdue_ -= operation.is_overdue ? 1 : 0;
   const bool is_write = operation.kind == Kind::kWrite;
+  overdue_reads_ -= operation.is_overdue && !is_write ? 1 : 0;
+  silent_since_ = context_.now;
   if (is_write) {
     copy.row.hash = completion.hash;
   }
@@ -53,8 +55,9 @@ DiskState DiskOperations::state() const {
 }
 
 bool DiskOperations::hangs() const {
+  const size_t overdue = enforced(Safeguard::kSpareSlowDisks) ? overdue_reads_ : overdue_;
   return state_ == DiskState::kUnusable ||
-         (overdue_ > 0 && context_.now >= stalled_since_ + kDiskHangsAfter);
+         (overdue > 0 && context_.now >= silent_since_ + kDiskHangsAfter);
 }
 
 DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {
@@ -71,8 +74,11 @@ DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {
 void DiskOperations::on_overdue(DiskOpId id) {
   Operation& operation = under_way_.at(id);
   operation.is_overdue = true;
+  const bool is_write = operation.kind == Kind::kWrite;
+  overdue_reads_ += is_write ? 0 : 1;
   if (overdue_++ == 0) {
-    stalled_since_ = context_.now;
+    silent_since_ = context_.now;
+    wants_read_ = is_write;
   }
   if (operation.kind == Kind::kCheck) {
     return;  // A drive takes longer than this to give up on a bad sector.

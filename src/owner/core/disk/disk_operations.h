@@ -28,8 +28,15 @@ class DiskOperations {
   bool on_done(const DiskCompletion& completion);
 
   protocol::DiskState state() const;
-  // While an overdue operation has not ended, no other should begin.
+  // While an overdue operation has not ended, nothing should begin that can wait.
   bool takes_work() const { return state_ == protocol::DiskState::kWorking && overdue_ == 0; }
+  // A drive may be far behind with its writes, and still read well.
+  bool takes_loads() const {
+    return state_ == protocol::DiskState::kWorking && overdue_reads_ == 0;
+  }
+  // True once for each stall that a write has begun. Only a read can show whether the drive hangs.
+  bool take_wish_for_read() { return std::exchange(wants_read_, false); }
+  // A read is overdue, and nothing at all has ended for long.
   bool hangs() const;
 
  private:
@@ -55,7 +62,9 @@ class DiskOperations {
   DiskOpId last_id_{};  // Zero is left for the label's syncs, of which there is one at a time.
   uint64_t bytes_under_way_ = 0;
   size_t overdue_ = 0;
-  Time stalled_since_;
+  size_t overdue_reads_ = 0;  // Among those.
+  bool wants_read_ = false;
+  Time silent_since_;  // The start of the stall, or the latest result since.
   Time fails_until_;
 };
 

@@ -10,6 +10,9 @@ void DiskTier::poll() {
     write_behind_.offer(candidate);
   }
   write_behind_.poll();
+  if (DiskCopy* any = operations_.take_wish_for_read() ? copies_.disk().next_victim() : nullptr) {
+    scrubber_.check(*any, [] {});
+  }
   if (!loader_.has_line()) {
     scrubber_.poll(pool_scrubber_.rate());
   }

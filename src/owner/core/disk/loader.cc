@@ -62,7 +62,7 @@ bool Loader::can_read(const Copy& copy) {
   if (operations_.hangs() && !source.row.is_pinned) {
     lost_copy_reports_.give_up(source);
   }
-  return operations_.takes_work() && source.is_of(copy.value);
+  return operations_.takes_loads() && source.is_of(copy.value);
 }
 
 void Loader::read(uint64_t ticket) {

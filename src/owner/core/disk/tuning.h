@@ -24,7 +24,8 @@ inline constexpr uint64_t kPoolPerDiskWindow = 16;
 inline constexpr Duration kDiskTimeout = 2s;
 // Beyond that, an operation has the time that all those under way would take at this rate.
 inline constexpr uint64_t kSlowestDiskRate = 64 * kMiB;
-// A disk that has been stalled for this long gives up the copies that are asked of it.
+// A stalled disk that has given no result for this long, not even to a read, gives up the copies
+// that are asked of it.
 inline constexpr Duration kDiskHangsAfter = 3s;
 // Its reader has gone elsewhere by then, and it would only hold up those that still wait.
 inline constexpr Duration kLongestWaitForLoad = 2s;
