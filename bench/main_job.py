@@ -45,10 +45,10 @@ REPLAYS |= {
 }
 # The pools hold all of these, so with disks too every hit is from memory.
 IN_MEMORY = {
-    "agents-in-memory": (AGENTS, "--block-size 128KiB --pool 512MiB --requests 1200 --load 30"),
+    "agents-in-memory": (AGENTS, "--block-size 128KiB --pool 512MiB --requests 900 --load 30"),
     "conversations-in-memory": (
         CONVERSATIONS,
-        "--block-size 32KiB --pool 512MiB --requests 2400 --load 70",
+        "--block-size 32KiB --pool 512MiB --requests 3000 --load 70",
     ),
 }
 REPLAYS |= IN_MEMORY | {

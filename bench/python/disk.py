@@ -11,9 +11,10 @@ from contextlib import closing
 from dataclasses import dataclass
 
 import numpy as np
+from reboots import boot, shut_down
 
 import poolkv
-from harness import KIB, MIB, PATIENCE, Cluster, Node, metric, wait_until
+from harness import KIB, MIB, PATIENCE, Cluster, metric, wait_until
 
 BLOCK_SIZES = (64 * KIB, MIB)
 ROUNDS = 24  # In each, every host saves a sixteenth of a pool. Memory holds a third of it all.
@@ -83,14 +84,13 @@ def time_restores(fleet: Cluster, chains: list[Chain], readers: list[poolkv.Clie
     )
 
 
-def restart_machines(fleet: Cluster, threads: ThreadPoolExecutor) -> None:
+def restart_machines(fleet: Cluster) -> None:
     began = time.monotonic()
-    list(threads.map(Node.terminate, fleet.owners))
-    stopped = time.monotonic()
     for owner, keeper in zip(fleet.owners, fleet.keepers, strict=True):
-        keeper.restart()
-        owner.exit_status()
-        owner.restart()
+        shut_down([owner])
+        keeper.kill()
+    stopped = time.monotonic()
+    boot(fleet.keepers + fleet.owners)
     fleet.tool("wait")
     print(f"stopped in {stopped - began:.1f} s, healthy {time.monotonic() - stopped:.1f} s later")
 
@@ -98,7 +98,7 @@ def restart_machines(fleet: Cluster, threads: ThreadPoolExecutor) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--owners", type=int, default=8)
-    parser.add_argument("--pool-mib", type=int, default=512, help="a disk is eight times that")
+    parser.add_argument("--pool-mib", type=int, default=256, help="a disk is eight times that")
     options = parser.parse_args()
     flags = ("--disk", 8 * options.pool_mib * MIB)
     with (
@@ -111,7 +111,7 @@ def main() -> int:
             time_restores(fleet, oldest, readers)
         # The stop finds much of this one only in memory.
         rounds += fill(fleet, threads, range(ROUNDS, ROUNDS + 1))
-        restart_machines(fleet, threads)
+        restart_machines(fleet)
         found = sum(sum(threads.map(Chain.count_readable, each, readers)) for each in rounds)
     values = sum(chain.blocks for each in rounds for chain in each)
     print(f"read {found} of {values} values")

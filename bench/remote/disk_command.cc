@@ -17,6 +17,7 @@ using protocol::DiskReport;
 
 constexpr Duration kUntilCounted = 600ms;  // Owners' counts come with their heartbeats.
 constexpr Duration kLongestWriteBehind = 60s;
+constexpr size_t kMostPrefixesOfAFigure = 4;
 
 struct ReadingWay {
   const char* name;
@@ -26,10 +27,10 @@ struct ReadingWay {
 constexpr std::array kReadingWays = {ReadingWay{"own", 0, false}, ReadingWay{"other", 1, false},
                                      ReadingWay{"views", 1, true}};
 
-// What each host has saved, in blocks of one size.
+// What some hosts have saved, in blocks of one size.
 using Prefixes = std::vector<std::vector<Block>>;
 
-Result<uint64_t> sum_over_disks(const local::Cluster& cluster, uint64_t DiskReport::*count) {
+Result<uint64_t> sum_over_disks(const local::Cluster& cluster, auto count) {
   const Result<admin::Access> access = cluster.access();
   const auto status = access ? admin::fetch_status(*access) : access.error();
   if (!status) {
@@ -37,7 +38,7 @@ Result<uint64_t> sum_over_disks(const local::Cluster& cluster, uint64_t DiskRepo
   }
   uint64_t sum = 0;
   for (const protocol::OwnerStatus& owner : status->owners) {
-    sum += (*owner.report.disk).*count;
+    sum += std::invoke(count, *owner.report.disk);
   }
   return sum;
 }
@@ -67,7 +68,7 @@ Result<double> fio_gb_per_second(const local::Cluster& cluster, uint64_t bytes_o
 class DiskCommand : public Command {
  public:
   void declare(Flags& flags) override {
-    flags.add("--owners", &owners_, "each saves a prefix for every figure");
+    flags.add("--owners", &owners_, "up to four of them save a prefix for every figure");
     flags.add_size("--pool", &pool_, "of each owner; a prefix is an eighth of it");
     flags.add_size("--disk", &disk_, "of each owner, in $TMPDIR");
     flags.add("--block-kib", &block_kib_, "the sizes to try");
@@ -96,16 +97,16 @@ class DiskCommand : public Command {
   // What a host saves before the disks have to catch up. With more, they would skip some.
   uint64_t round_bytes() const { return pool_ / 16; }
 
-  Result<Prefixes> save(Testbed& testbed, size_t rounds, uint64_t block_bytes) {
-    Prefixes prefixes(owners_);
+  Result<Prefixes> save(Testbed& testbed, size_t hosts, size_t rounds, uint64_t block_bytes) {
+    Prefixes prefixes(hosts);
     for (size_t round = 0; round < rounds; ++round) {
-      for (size_t host = 0; host < owners_; ++host) {
+      for (size_t host = 0; host < hosts; ++host) {
         const auto blocks = testbed.save(host, round_bytes() / block_bytes, block_bytes, {});
         if (!blocks) {
           return blocks.error();
         }
         prefixes[host].insert(prefixes[host].end(), blocks->begin(), blocks->end());
-        copies_ += blocks->size() * protocol::Settings().replicas;
+        bytes_of_copies_ += blocks->size() * block_bytes * protocol::Settings().replicas;
       }
       if (const Result<> written = await_disks(testbed.cluster()); !written) {
         return written.error();
@@ -117,34 +118,37 @@ class DiskCommand : public Command {
   Result<> await_disks(const local::Cluster& cluster) const {
     for (const Time until = Clock::now() + kLongestWriteBehind; Clock::now() < until;
          std::this_thread::sleep_for(20ms)) {
-      const Result<uint64_t> written = sum_over_disks(cluster, &DiskReport::copies);
-      if (!written || *written >= copies_) {
+      const Result<uint64_t> written = sum_over_disks(
+          cluster, [](const DiskReport& disk) { return disk.written_bytes + disk.skipped_bytes; });
+      if (!written || *written >= bytes_of_copies_) {
         return written ? Result<>() : written.error();
       }
     }
-    return Error{ErrorCode::kRetry, "the disks did not take every copy; try a larger --disk"};
+    return Error{ErrorCode::kRetry, "the disks take no copies; has $TMPDIR room for them?"};
   }
 
   // For each size and way. Later saves have pushed them all out of memory.
   Result<std::vector<Prefixes>> stock_disks(Testbed& testbed) {
     std::vector<Prefixes> stock;
     for (size_t number = 0; number < block_kib_.size() * kReadingWays.size(); ++number) {
-      Result<Prefixes> saved = save(testbed, 2, block_kib_[number / kReadingWays.size()] * kKiB);
+      Result<Prefixes> saved = save(testbed, std::min<size_t>(owners_, kMostPrefixesOfAFigure), 2,
+                                    block_kib_[number / kReadingWays.size()] * kKiB);
       if (!saved) {
         return saved.error();
       }
       stock.push_back(*std::move(saved));
     }
-    const Result<Prefixes> later = save(testbed, pool_ / round_bytes(), round_bytes() / 16);
+    // With two copies, this is one and a half pools.
+    const Result<Prefixes> later = save(testbed, owners_, 12, round_bytes() / 16);
     return later ? Result<std::vector<Prefixes>>(std::move(stock)) : later.error();
   }
 
   // One restore at a time.
   Result<double> gb_per_second(Testbed& testbed, const Prefixes& prefixes, const ReadingWay& way) {
-    ColdBuffers buffers(pool_);
+    ColdBuffers buffers(pool_ / 2);
     const uint64_t bytes = prefixes[0].size() * prefixes[0][0].size;
     Duration taken{};
-    for (size_t saver = 0; saver < owners_; ++saver) {
+    for (size_t saver = 0; saver < prefixes.size(); ++saver) {
       const size_t host = (saver + way.hosts_further) % owners_;
       Result<Duration> wait = Duration{};
       if (way.takes_views) {
@@ -158,8 +162,8 @@ class DiskCommand : public Command {
       }
       taken += *wait;
     }
-    restored_bytes_ += owners_ * bytes;
-    return ratio(owners_ * bytes, in_seconds(taken) * 1e9);
+    restored_bytes_ += prefixes.size() * bytes;
+    return ratio(prefixes.size() * bytes, in_seconds(taken) * 1e9);
   }
 
   Result<Report> measure_size(Testbed& testbed, std::span<const Prefixes> by_way) {
@@ -204,7 +208,7 @@ class DiskCommand : public Command {
   uint64_t pool_ = 512 * kMiB;
   uint64_t disk_ = 4 * kGiB;
   std::vector<uint32_t> block_kib_ = {64, 256, 1024, 8192};
-  uint64_t copies_ = 0;
+  uint64_t bytes_of_copies_ = 0;
   uint64_t restored_bytes_ = 0;
 };
 

@@ -151,6 +151,8 @@ def test_a_foreign_disk_is_left_as_it_is(fleet: Cluster, start_cluster: Start, w
     await_warning(fleet, f"cannot be used (their logs say why): {finder.name}")
     fleet.tool("wait")
     put_and_read(fleet, range(BATCH))
+    reason = "the owner 'o1'" if whose == "owner" else "it is of another fleet"
+    wait_until(lambda: reason in finder.log(), "its log says why")
     assert files_of(folder) == before
 
 
