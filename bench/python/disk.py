@@ -11,10 +11,10 @@ from contextlib import closing
 from dataclasses import dataclass
 
 import numpy as np
-from reboots import boot, shut_down
 
 import poolkv
 from harness import KIB, MIB, PATIENCE, Cluster, metric, wait_until
+from reboots import boot, shut_down
 
 BLOCK_SIZES = (64 * KIB, MIB)
 ROUNDS = 24  # In each, every host saves a sixteenth of a pool. Memory holds a third of it all.

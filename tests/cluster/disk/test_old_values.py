@@ -4,10 +4,11 @@ import shutil
 from pathlib import Path
 
 import pytest
+from disk_shim import DiskShim
 from roll_calls import assert_none_elects
 
 import poolkv
-from harness import PATIENCE, Cluster, payload
+from harness import PATIENCE, Cluster, payload, wait_until
 from reboots import (
     Start,
     await_call_for_order,
@@ -81,6 +82,27 @@ def test_disks_that_have_forgotten_as_much_as_the_masters_give_nothing(fleet: Cl
     for key in KEYS:
         with pytest.raises(poolkv.Retry):
             fleet.connect(0).get(key, timeout=0.5)
+
+
+def test_disks_that_open_too_late_to_object_to_a_backup_give_it_nothing(fleet: Cluster) -> None:
+    """Their owners had met the backup before they lost power."""
+    (master,) = fleet.masters
+    master.kill()
+    restore([master.data_dir])
+    boot([master])
+    assert_none_elects(master)
+    cut_power(fleet, fleet.owners)
+
+    shim = DiskShim(fleet.dir / "fault")
+    shim.set("hung")
+    for owner in fleet.owners:
+        owner.restart(shim.command(owner.argv))
+    wait_until(master.is_ready, "the backup passes its roll call")
+    shim.set(None)
+    wait_until(
+        lambda: any(owner["awaits_order"] for owner in fleet.status()["owners"]),
+        "the owner that has seen the delete commit waits for the order",
+    )
 
 
 def test_old_disks_give_only_what_the_masters_still_name(fleet: Cluster) -> None:

@@ -12,8 +12,8 @@ class DiskRestarts : public testing::Test {
   static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
 
   // Of two owners each holds every value, and the first one's copies cannot be repaired elsewhere.
-  explicit DiskRestarts(size_t owners = 2, bool has_keepers = false)
-      : rig_(owners, 2s, has_keepers, 4 * Rig::kPoolBytes) {}
+  explicit DiskRestarts(size_t owners = 2, bool has_keepers = false, uint64_t pools_on_a_disk = 4)
+      : rig_(owners, 2s, has_keepers, pools_on_a_disk * Rig::kPoolBytes) {}
 
   static Digest key(uint64_t number) { return {number << 54, number}; }
 
@@ -23,6 +23,14 @@ class DiskRestarts : public testing::Test {
       request.pin = pin;
       ASSERT_TRUE(rig_.call(0, request));
       rig_.pass(10ms);
+    }
+    rig_.pass(1s);
+  }
+
+  void put_tiny_values(uint64_t count) {
+    for (; count > 0; --count) {
+      ASSERT_TRUE(rig_.call(0, rig_.reserve({count << 48, ~count}).value()));
+      rig_.pass(1ms);
     }
     rig_.pass(1s);
   }
@@ -191,6 +199,19 @@ TEST_F(DiskRestarts, TheDiskOfARemovedOwnerIsEmptied) {
   EXPECT_EQ(*report().reclaimed_copies, 0);
 }
 
+class LargeDiskRestarts : public DiskRestarts {
+ protected:
+  LargeDiskRestarts() : DiskRestarts(2, /*has_keepers=*/false, /*pools_on_a_disk=*/16) {}
+};
+
+TEST_F(LargeDiskRestarts, AClosedDiskHasNoRowOfAValueThatWasCleared) {
+  put_tiny_values(12'000);  // More than are swept during a stop.
+  ASSERT_TRUE(rig_.call(0, protocol::Clear{{}, rig_.now() + 5s}));
+  ASSERT_TRUE(goes(0));
+  EXPECT_TRUE(rig_.drive(0).label().is_closed_cleanly);
+  EXPECT_EQ(rig_.drive(0).rows().size(), 0);
+}
+
 class DiskRestartsWithKeepers : public DiskRestarts {
  protected:
   DiskRestartsWithKeepers() : DiskRestarts(2, /*has_keepers=*/true) {}
@@ -212,6 +233,22 @@ TEST_F(DiskRestartsWithKeepers, BothTiersComeBack) {
   EXPECT_LE(report().disk->written_bytes, 8 * kSize);
   const owner::Copies& copies = rig_.owner(0).copies();
   EXPECT_TRUE(copies.is_on_disk(in_both) && copies.is_saved_in_memory(in_both));
+}
+
+TEST_F(DiskRestartsWithKeepers, ABadRowDoesNotCostAPinThatThePoolHasKept) {
+  put_tiny_values(4 * protocol::kMostClaims);  // More than are checked at once.
+  put_more(1, /*pin=*/true);
+  rig_.drive(0).damage(rig_.drive(0).row_of(key(1))->value.id);
+  order(protocol::Action::kRemoveOwner, status(1).member.identity.name);
+  rig_.hold_checks(true);
+  rig_.restart(0, {});
+  rig_.pass(500ms);
+  ASSERT_EQ(count_readable(), 0) << "it is wanted before its copy in the pool has been checked";
+
+  rig_.hold_checks(false);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(count_readable(), 1);
+  EXPECT_EQ(report().disowned_copies, 0);
 }
 
 class Shutdowns : public DiskRestarts {
@@ -281,7 +318,7 @@ TEST(MasterRuns, CountOnlyIfTheyAreMostVotersOfEveryGroup) {
     if (master > 1) {
       reply.standings.push_back({.group = GroupId{1}, .voters = 3});
     }
-    runs.on_answer(LinkId{master}, reply);
+    runs.on_answer(LinkId{master}, reply, /*is_suspect=*/false);
   }
   EXPECT_FALSE(runs.are_most_voters({{MasterRun{1}, MasterRun{2}}}, 1));
   EXPECT_TRUE(runs.are_most_voters({{MasterRun{2}, MasterRun{3}}}, 1));

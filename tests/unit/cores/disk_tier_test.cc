@@ -185,6 +185,32 @@ TEST_F(DiskTier, AHintOfAValueWhoseEndWasMissedIsDeclined) {
       << "the sums bear out all the others";
 }
 
+TEST_F(DiskTier, AHintIsDeclinedIfItsValueEndsDuringTheLoad) {
+  put_more(2 * kInAPool);
+  const auto is_served_after = [&](uint64_t number, const protocol::WorkerRequest& meanwhile) {
+    rig_.drive(1).set_hanging(true);
+    EXPECT_FALSE(follows_hint(value_of(number)));
+    EXPECT_EQ(rig_.drive(1).operations_on_pool(), 1);
+    rig_.call(0, meanwhile);
+    const uint64_t before = rig_.serves();
+    rig_.drive(1).set_hanging(false);
+    rig_.pass(0s);
+    return rig_.serves() > before || has(number, /*host=*/1);
+  };
+  EXPECT_TRUE(is_served_after(1, protocol::Erase{{}, rig_.now() + 5s, {key(9)}}));
+  EXPECT_FALSE(is_served_after(2, protocol::Erase{{}, rig_.now() + 5s, {key(2)}}));
+  EXPECT_FALSE(is_served_after(3, protocol::Clear{{}, rig_.now() + 5s}));
+}
+
+TEST_F(DiskTier, AHolderThatHasDisownedAValueAndFetchedItHearsOfItsEnd) {
+  put_more(2 * kInAPool);
+  rig_.drive(1).damage(value_of(1).id);
+  ASSERT_TRUE(has(1, /*host=*/1));
+  ASSERT_EQ(report(1).disowned_copies, 1);
+  rig_.call(0, protocol::Erase{{}, rig_.now() + 5s, {key(1)}});
+  EXPECT_EQ(ask(1, request(1)), Status::kMissing);
+}
+
 TEST_F(DiskTier, WrongBytesAreNeverServedAndTheCopyIsRepaired) {
   put_more(2 * kInAPool);
   rig_.drive(0).damage(value_of(1).id);

@@ -93,7 +93,13 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
         mismatches.push_back(index);
       }
     }
-    later([this, mismatches] { core.on_checked(mismatches, rig.now_); });
+    end_of_checks = [this, mismatches] { core.on_checked(mismatches, rig.now_); };
+    end_checks_unless_held();
+  }
+  void end_checks_unless_held() {
+    if (end_of_checks && !rig.holds_checks_) {
+      later(std::exchange(end_of_checks, nullptr));
+    }
   }
   void on_bad_copy(const protocol::Value& /*value*/, owner::BadCopy /*what*/) override {}
   void on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) override {
@@ -270,6 +276,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   std::vector<SlotId> hits;
   std::set<SlotId> leases;
   size_t misreads = 0;
+  std::function<void()> end_of_checks;
   transfer::ServeId next_ask{1};
   std::map<transfer::ServeId, std::pair<Node*, transfer::PullId>> askers;
   std::set<transfer::PullId> held_pulls;
@@ -407,6 +414,11 @@ void Rig::set_backlog(size_t host, Duration backlog) {
 
 void Rig::fail_checks(size_t host, size_t count) {
   nodes_.at(host)->misreads = count;
+}
+
+void Rig::hold_checks(bool holds) {
+  holds_checks_ = holds;
+  std::ranges::for_each(nodes_, &Node::end_checks_unless_held);
 }
 
 void Rig::pass(Duration span) {

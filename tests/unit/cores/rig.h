@@ -63,6 +63,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
   void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }
   void hold_next_pull() { holds_next_pull_ = true; }  // It is for the test to end.
+  void hold_checks(bool holds);                       // Meanwhile no check of a pool ends.
   void restart(size_t host);                          // As a new incarnation, with an empty pool.
   // With keepers only: as an heir, and the table as one would find it now.
   void restart(size_t host, const Remnants& remnants);
@@ -155,6 +156,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   Duration clock_lag_{};
   uint32_t reach_ = 0;
   bool holds_next_pull_ = false;
+  bool holds_checks_ = false;
   std::vector<transfer::Pull> pulls_;
   uint64_t serves_ = 0;
   std::vector<protocol::Loan> loans_;

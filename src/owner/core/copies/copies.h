@@ -89,6 +89,7 @@ class Copies : private BlockUsage {
   void apply_record_on_disk(const protocol::Record& record, bool granted);
   // The value has ended for good.
   void end_everywhere(WriteId value);
+  void end_cleared_on_disk(size_t most_rows);
   // Ends a saved copy, if the disk can stand for it.
   [[nodiscard]] bool leave_to_disk(Copy& copy);
   // Its bytes have come from the disk, and are right.
@@ -119,7 +120,6 @@ class Copies : private BlockUsage {
   void stop_hits(GroupId shard, protocol::NamespaceId id);
   bool is_cleared(const Copy& copy) const;
   bool is_cleared(const DiskCopy& copy) const;
-  void end_cleared_on_disk(size_t most_rows);
   uint64_t end_next_if_cleared();  // Returns the room that it has given up.
   void end_search(GroupId shard);
   void make_room_from_cleared(uint64_t bytes);

@@ -34,6 +34,7 @@ class DiskTier {
   bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
   // Calls `done`, never at once, when the copy has been found good or has been ended.
   void check(DiskCopy& copy, std::function<void()> done) { scrubber_.check(copy, std::move(done)); }
+  void end_all_cleared() { copies_.end_cleared_on_disk(SIZE_MAX); }
   void poll();
   // Every 25 ms.
   void step();

@@ -77,7 +77,7 @@ void MasterLinks::on_check_in_reply(LinkId link, const protocol::CheckInReply& c
   if (check_in_reply.fleet == fleet_selector_.fleet() ||
       check_in_reply.fleet == protocol::FleetId{}) {
     judge_disk(link, check_in_reply);
-    runs_.on_answer(link, check_in_reply);
+    runs_.on_answer(link, check_in_reply, suspect_disks_.suspects(link));
   }
 }
 

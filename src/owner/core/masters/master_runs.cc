@@ -4,7 +4,7 @@
 
 namespace poolkv::owner {
 
-void MasterRuns::on_answer(LinkId link, const protocol::CheckInReply& reply) {
+void MasterRuns::on_answer(LinkId link, const protocol::CheckInReply& reply, bool is_suspect) {
   if (*reply.run == protocol::MasterRun{}) {
     return;
   }
@@ -12,6 +12,7 @@ void MasterRuns::on_answer(LinkId link, const protocol::CheckInReply& reply) {
   if (master.run != *reply.run || !reply.standings.empty()) {
     master = {*reply.run, link, reply.standings};
   }
+  master.is_suspect = is_suspect;
 }
 
 void MasterRuns::on_link_down(LinkId link) {
@@ -26,7 +27,9 @@ std::vector<protocol::MasterRun> MasterRuns::latest() const {
   std::vector<protocol::MasterRun> runs;
   runs.reserve(masters_.size());
   for (const auto& [disk, master] : masters_) {
-    runs.push_back(master.run);
+    if (!master.is_suspect) {
+      runs.push_back(master.run);
+    }
   }
   return runs;
 }

@@ -11,9 +11,10 @@ namespace poolkv::owner {
 // and holds none while most of its voters keep running. So an heir can rule that out by itself.
 class MasterRuns {
  public:
-  void on_answer(LinkId link, const protocol::CheckInReply& reply);
+  void on_answer(LinkId link, const protocol::CheckInReply& reply, bool is_suspect);
   void on_link_down(LinkId link);
 
+  // Without those that may be on backups. An heir whose disk opens late cannot object to them.
   std::vector<protocol::MasterRun> latest() const;
   // Whether those of `runs` that still answer are most voters of the root and of every shard.
   bool are_most_voters(std::span<const protocol::MasterRun> runs, size_t shards) const;
@@ -23,6 +24,7 @@ class MasterRuns {
     protocol::MasterRun run{};
     LinkId link{};  // Which the standings came by.
     std::vector<protocol::Standing> standings;
+    bool is_suspect = false;
   };
 
   std::map<MasterId, Master> masters_;

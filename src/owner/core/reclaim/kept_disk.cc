@@ -148,12 +148,17 @@ void KeptDisk::sync() {
   const bool is_in_doubt =
       !is_vouched_for_ && copies_.count(DiskStage::kFound) > 0 && enforced(Safeguard::kKeepDoubt);
   const bool is_exact = !is_in_doubt && !has_failed_;
+  auto runs = is_exact ? links_.runs().latest() : label_.master_runs;
+  // Either would have an heir trust the rows before masters that may have forgotten a clear.
+  if (must_close_ || runs != label_.master_runs) {
+    tier_.end_all_cleared();
+  }
   label_ = {.id = raw(fleet_.pool()),
             .fleet = links_.fleet_selector().fleet(),
             .writer = context_.self,
             .observed_commits = links_.observed_commits(),
             .is_closed_cleanly = must_close_ && is_exact,
-            .master_runs = is_exact ? links_.runs().latest() : label_.master_runs};
+            .master_runs = std::move(runs)};
   syncing_ = must_close_ ? Purpose::kToClose : Purpose::kRoutine;
   context_.drive->sync({}, label_);
 }

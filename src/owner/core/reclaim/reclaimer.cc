@@ -69,7 +69,7 @@ void Reclaimer::poll() {
   for (KeptCopy& kept : std::exchange(blocked_, {})) {
     claim(std::move(kept));
   }
-  if (checking_ == 0 && !line_.empty()) {
+  if (checking_.empty() && !line_.empty()) {
     check_some();
   }
   if (line_.empty() && disk_.count(DiskStage::kFound) > 0) {
@@ -80,7 +80,7 @@ void Reclaimer::poll() {
 
 size_t Reclaimer::unreclaimed() const {
   const bool wants_rows = kept_disk_.verdict() != KeptDisk::Verdict::kDrop;
-  return line_.size() + checking_ + blocked_.size() + claimed_.size() +
+  return line_.size() + checking_.size() + blocked_.size() + claimed_.size() +
          (wants_rows ? disk_.count(DiskStage::kFound) : 0);
 }
 
@@ -125,10 +125,10 @@ void Reclaimer::check(KeptCopy kept) {
     claim(std::move(kept));
     return;
   }
-  ++checking_;
   const Hold copy = kept.copy;
+  checking_.insert(copy->value.id);
   scrubber_.recheck(copy, [this, shared = std::make_shared<KeptCopy>(std::move(kept))] {
-    --checking_;
+    checking_.erase(shared->copy->value.id);
     if (!shared->copy->ended) {
       claim(std::move(*shared));
     }
@@ -194,11 +194,18 @@ void Reclaimer::check_row(DiskCopy& copy) {
 // One that is saved in memory is claimed all the same, since the answer brings its record.
 void Reclaimer::claim_row(WriteId value, bool is_urgent) {
   DiskCopy* copy = disk_.find(value);
-  if (copy != nullptr && copy->stage == DiskStage::kFound && !is_undecided(value)) {
+  if (copy != nullptr && copy->stage == DiskStage::kFound && !is_undecided(value) &&
+      !is_unchecked_in_pool(copy->row.value)) {
     disk_.claim(*copy);
     claims_.add({copy->row.value.key, value}, is_urgent);
     claimed_[value] = {};
   }
+}
+
+// Nothing finds such a copy yet. If its row were claimed first and proved bad, the value would be
+// disowned.
+bool Reclaimer::is_unchecked_in_pool(const protocol::Value& value) const {
+  return checking_.contains(value.id) || line_.contains(value.key);
 }
 
 bool Reclaimer::is_undecided(WriteId value) const {

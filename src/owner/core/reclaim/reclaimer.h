@@ -36,6 +36,7 @@ class Reclaimer {
   void take_some_rows();
   void check_row(DiskCopy& copy);
   void claim_row(WriteId value, bool is_urgent);
+  bool is_unchecked_in_pool(const protocol::Value& value) const;
   bool is_undecided(WriteId value) const;
 
   Context& context_;
@@ -50,7 +51,7 @@ class Reclaimer {
   bool has_begun_ = false;
   KeptLine line_;
   std::vector<Digest> wanted_;
-  size_t checking_ = 0;
+  absl::flat_hash_set<WriteId> checking_;
   std::vector<KeptCopy> blocked_;                   // By an undecided write of the same value.
   absl::flat_hash_map<WriteId, KeptCopy> claimed_;  // A row's is blank.
 
