@@ -117,6 +117,23 @@ TEST_F(DiskTier, AFullDiskEvictsWhatWasUsedLeastLately) {
   EXPECT_EQ(report().disowned_copies, 0) << "no record has outlived its copy";
 }
 
+TEST_F(DiskTier, ALargeValueAmongSmallOnesEvictsLittleMoreThanItsSize) {
+  constexpr uint64_t kLarge = 30;  // In small values.
+  put_more(kOnADisk - kOnADisk / 32);
+  // The free pages that LRU makes are then far apart.
+  for (const uint64_t first : {1, 2}) {
+    for (uint64_t number = first; number <= last_; number += 2) {
+      ASSERT_TRUE(has(number, 0) && has(number, 1));
+      rig_.pass(10ms);
+    }
+  }
+  ASSERT_TRUE(rig_.call(0, rig_.reserve(key(last_ + 1), kLarge * kSize).value()));
+  rig_.pass(2s);
+
+  EXPECT_TRUE(rig_.drive(0).row_of(key(last_ + 1)));
+  EXPECT_GT(count_readable(), last_ - 4 * kLarge);
+}
+
 TEST_F(DiskTier, AnEvictionThatAFailoverHasLostIsAskedForAgain) {
   put_more(kOnADisk);
   const owner::DiskCopies& disk = rig_.owner(0).copies().disk();

@@ -207,6 +207,9 @@ DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
   DiskCopy& copy = at(row.id);
   by_value_[row.value.id] = row.id;
   by_key_.emplace(row.value.key, row.id);
+  for (const PageRun run : row.runs) {
+    by_page_[run.first] = row.id;
+  }
   copy = {.row = std::move(row), .position = age.position, .stage = stage};
   add_to_total(copy, +1);
   order_.resume(slot_of(copy), copy.row.value.size, {age.used, age.position});
@@ -233,6 +236,9 @@ void DiskCopies::free_if_idle(DiskCopy& copy) {
   }
   if (copy.operations == 0 || !enforced(Safeguard::kHoldBusyPages)) {
     allocator_.release(copy.row.runs);
+    for (const PageRun run : copy.row.runs) {
+      by_page_.erase(run.first);
+    }
     copy.row.runs.clear();
   }
   if (copy.operations == 0) {

@@ -61,6 +61,7 @@ class DiskCopies {
 
   const std::deque<DiskCopy>& by_row() const { return copies_; }
   DiskCopy& at(DiskRowId row) { return copies_[raw(row)]; }
+  const absl::btree_map<uint32_t, DiskRowId>& by_first_page_of_run() const { return by_page_; }
   // Null if there is no such copy, or it has ended.
   DiskCopy* find(WriteId value);
   const DiskCopy* find(WriteId value) const;
@@ -79,6 +80,8 @@ class DiskCopies {
   void claim(DiskCopy& copy) { set_stage(copy, DiskStage::kClaimed); }
   // A row and pages for a write. Null if there is no room now.
   DiskCopy* add(const protocol::Record& record, Epoch grant, const Age& age);
+  void add_next_at(uint32_t page) { allocator_.resume_at(page); }
+  bool has_free_row() const { return !free_rows_.empty(); }
 
   void set_stage(DiskCopy& copy, DiskStage stage);
   // Takes in what the shard's leader has just said of a value.
@@ -122,6 +125,7 @@ class DiskCopies {
   std::vector<DiskRowId> free_rows_;
   absl::flat_hash_map<WriteId, DiskRowId> by_value_;
   absl::btree_set<std::pair<Digest, DiskRowId>> by_key_;  // A shard is a range of it.
+  absl::btree_map<uint32_t, DiskRowId> by_page_;
   absl::btree_set<DiskRowId> evicting_;
   uint64_t withdrawals_ = 0;
   absl::flat_hash_map<protocol::NamespaceId, uint64_t> charges_of_those_alone_;

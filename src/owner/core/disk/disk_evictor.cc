@@ -8,6 +8,12 @@ namespace poolkv::owner {
 
 bool DiskEvictor::make_room(uint64_t pages) {
   const uint64_t free_before = disk_.free_pages();
+  const bool is_scattered = pages > 0 && disk_.has_free_row() &&
+                            free_before >= disk_.pages() / kDiskPerScatteredRoom + pages;
+  if (is_scattered && clear_stretch(pages)) {
+    return true;
+  }
+  stretch_.in_the_way.clear();
   const uint64_t wanted = std::max(disk_.pages() / kDiskPerHeadroom, free_before + pages);
   for (size_t tries = 0;
        tries < kMostDiskVictimsAtOnce && disk_.free_pages() + pages_coming() < wanted; ++tries) {
@@ -33,6 +39,59 @@ void DiskEvictor::on_serving(GroupId shard) {
       ask_shard(disk_.at(row));
     }
   }
+}
+
+// LRU frees a page here and there, and would empty most of the disk before a long run came of it.
+bool DiskEvictor::clear_stretch(uint64_t pages) {
+  if (stretch_.in_the_way.empty() && pages_coming() == 0) {
+    std::optional<Stretch> found = find_stretch(pages);
+    if (!found) {
+      return false;
+    }
+    stretch_ = *std::move(found);
+  }
+  for (size_t tries = 0; tries < kMostDiskVictimsAtOnce && !stretch_.in_the_way.empty(); ++tries) {
+    DiskCopy* copy = disk_.find(stretch_.in_the_way.back());
+    stretch_.in_the_way.pop_back();
+    if (copy != nullptr && may_evict(*copy)) {
+      evict(*copy);
+    }
+  }
+  disk_.add_next_at(stretch_.first);
+  return true;
+}
+
+// From the next victim on, whose neighbours were written at about its time.
+std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint64_t pages) const {
+  const DiskCopy* victim = disk_.next_victim();
+  if (victim == nullptr || victim->row.runs.empty()) {
+    return std::nullopt;
+  }
+  const auto& runs = disk_.by_first_page_of_run();
+  Stretch stretch{victim->row.runs.front().first};
+  auto run = runs.find(stretch.first);
+  for (uint64_t left = pages + kMostDiskRowsPerStep; left > 0; --left) {
+    if (stretch.first + pages > disk_.pages()) {
+      stretch = {};
+      run = runs.begin();
+    }
+    if (run == runs.end() || run->first >= stretch.first + pages) {
+      return stretch;
+    }
+    const DiskCopy& copy = disk_.at(run->second);
+    ++run;
+    if (may_evict(copy)) {
+      stretch.in_the_way.push_back(copy.row.value.id);
+    } else {
+      stretch = {run != runs.end() ? run->first : disk_.pages()};
+    }
+  }
+  return std::nullopt;
+}
+
+bool DiskEvictor::may_evict(const DiskCopy& copy) const {
+  return copy.stage == DiskStage::kSaved && !copy.row.is_pinned &&
+         !(spares_copies_in_memory_ && copies_.is_saved_in_memory(copy.row.value.id));
 }
 
 // An empty value counts too, since it may be a row that is lacking.

@@ -20,6 +20,15 @@ class DiskEvictor {
   void spare_copies_in_memory() { spares_copies_in_memory_ = true; }
 
  private:
+  // Pages in a row that are being freed for one value.
+  struct Stretch {
+    uint32_t first = 0;
+    std::vector<WriteId> in_the_way;
+  };
+
+  bool clear_stretch(uint64_t pages);  // False if it finds none.
+  std::optional<Stretch> find_stretch(uint64_t pages) const;
+  bool may_evict(const DiskCopy& copy) const;
   uint64_t pages_coming() const;
   void evict(DiskCopy& victim);
   void ask_shard(const DiskCopy& victim);
@@ -28,6 +37,7 @@ class DiskEvictor {
   MasterLinks& links_;
   Copies& copies_;
   DiskCopies& disk_;
+  Stretch stretch_;
   bool spares_copies_in_memory_ = false;
 };
 

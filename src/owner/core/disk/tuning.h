@@ -37,6 +37,8 @@ inline constexpr Duration kDiskFailsFor = 60s;
 
 // This share is kept free, so that a write finds long runs of pages while evictions commit.
 inline constexpr uint64_t kDiskPerHeadroom = 64;
+// With this share free besides, a value that does not fit lacks long runs, and not room.
+inline constexpr uint64_t kDiskPerScatteredRoom = 32;
 // A larger value would push out too many others before its pages were free.
 inline constexpr uint64_t kDiskPerLargestValue = 4;
 

@@ -1,0 +1,15 @@
+# Bug 350: a large value empties the disk
+
+**Found** by a tester, on real processes. Two owners' disks of 128 MiB were full of values of 16 KiB, which had been read in a random order. Three puts of 2 MiB then evicted 4,941 of the 8,064.
+
+**The cause.** A row has at most six runs of pages. While a value did not fit, the disk evicted more by LRU, which frees pages far apart once reads have shuffled the order. Long runs appear by chance only when most of the disk is free.
+
+| Option | |
+|---|---|
+| Do not write such a value | A pin must be written, and a stop must write everything. |
+| More runs in a row | Rows have one size, and a value in thousands of pieces is slow to read. |
+| **Evict by position** | Chosen. Once a 32nd of the disk is free besides, it clears one stretch, from the next victim on. That may take values that LRU would keep, but only as many bytes as the new one has. |
+
+The same puts now evict 730, in one run, half of them for that 32nd. It costs a map from pages to rows. Where pins leave no stretch near the victim, LRU takes another step.
+
+The test is `DiskTier.ALargeValueAmongSmallOnesEvictsLittleMoreThanItsSize`.
