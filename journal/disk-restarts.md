@@ -53,7 +53,7 @@ On three cores of a busy machine:
 | 10% | All 512, in each run | 95.9, 97.2, 95.8% |
 
 That loss is the price of draining pins: we take it that each move evicts a value from a full disk, and most pins move several times.
-With 30% pinned, the sixth owner did not go within the script's minute, which is also its `--drain-timeout`. The last two pools cannot hold all those pins. Owners that are stopped together move hardly any.
+With 30% pinned, the sixth and the seventh owner each stay for their whole `--drain-timeout`, since the last two pools cannot hold all those pins. Then they go, and all 875 pins came back, in one run. Owners that are stopped together move hardly any.
 
 ## What needed care
 

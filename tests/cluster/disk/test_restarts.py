@@ -1,8 +1,12 @@
 """Values come back from the disks when their machines do."""
 
+import os
+import signal
+
 import pytest
 
 from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import (
     Start,
     await_call_for_order,
@@ -37,6 +41,21 @@ def test_a_whole_fleet_is_shut_down_and_has_every_value_again(
     boot(fleet.masters + fleet.owners)
     fleet.tool("wait")
     assert contents(fleet.owners[1], VALUES | PINS) == VALUES | PINS
+
+
+@known_bug(352)
+def test_a_fleet_is_shut_down_though_one_disk_is_unusable(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", flags="--drain-timeout 1s")
+    sound, bad = fleet.owners
+    bad.restart(bad.argv_with("--disk", fleet.dir / "cluster.json"))
+    wait_until(bad.is_ready, "it has joined")
+    with fleet.connect(0) as store:
+        put_eventually(store, "key", b"value")
+    shut_down([sound])
+    os.kill(bad.pid, signal.SIGTERM)
+    with promise():
+        wait_until(lambda: not bad.is_running(), "it has ended", patience=10)
+    assert not bad.exit_status()
 
 
 def test_pins_outlive_machines_that_never_come_back(start_cluster: Start) -> None:

@@ -269,6 +269,20 @@ TEST_F(Shutdowns, OnlyPinsMoveAway) {
   EXPECT_EQ(status(0).copies, unpinned) << "it is awaited";
 }
 
+TEST_F(Shutdowns, NothingIsDrainedFromADiskThatIsStillOpening) {
+  put_more(16);
+  const uint64_t copies = status(0).copies;
+  ASSERT_TRUE(goes(0));
+  rig_.drive(0).set_hanging(true);
+  rig_.restart(0);
+  rig_.owner(0).leave();
+  rig_.drive(0).set_hanging(false);
+  rig_.pass(2s);
+  ASSERT_TRUE(within(5s, [&] { return rig_.owner(0).try_to_go(false, rig_.now()); }));
+  EXPECT_EQ(status(0).copies, copies);
+  EXPECT_TRUE(rig_.drive(0).label().is_closed_cleanly);
+}
+
 TEST_F(Shutdowns, OnlyPinsKeepAnOwnerWithoutMasters) {
   put_more(1, /*pin=*/true);
   const size_t without = report(1).pinned_bytes == 0 ? 1 : 2;

@@ -27,6 +27,7 @@ class KeptDisk {
   bool awaits_order() const { return awaits_order_ && verdict_ == Verdict::kPending; }
   // Whether a successor could reclaim what is written now.
   bool outlives_run() const;
+  bool is_sound() const { return stage_ != Stage::kUnused && !has_failed_; }  // So far.
 
   // Once the owner heeds no master any more; and if it does so again after all.
   void close() { must_close_ = true; }

@@ -23,10 +23,24 @@ void Shutdown::begin() {
   if (fleet_.is_shutting_down() || closed_by_) {
     return;
   }
-  if (!disk_.outlives_run() || fleet_.is_leaving()) {
+  chosen_by_ = chosen_by_.value_or(context_.now + kStuckAfter);
+  choose();
+}
+
+// A drain is never called off. So it waits for a disk that is being opened, or of which the root
+// has yet to hear.
+void Shutdown::choose() {
+  const bool may_have_heir = context_.format >= Format::k11 || context_.self == Incarnation{};
+  if (disk_.outlives_run() && !fleet_.is_leaving()) {
+    write_out();
+  } else if (fleet_.is_leaving() || !disk_.is_sound() || !may_have_heir ||
+             context_.now >= *chosen_by_) {
     drain_all();
-    return;
   }
+}
+
+void Shutdown::write_out() {
+  chosen_by_.reset();
   announced_by_ = context_.now + kTimeToAnnounce;
   disk_.reopen();
   fleet_.shut_down();
@@ -35,6 +49,7 @@ void Shutdown::begin() {
 }
 
 void Shutdown::drain_all() {
+  chosen_by_.reset();
   closed_by_.reset();
   disk_.reopen();
   fleet_.leave();
@@ -42,6 +57,12 @@ void Shutdown::drain_all() {
 }
 
 bool Shutdown::try_to_go(bool is_overdue) {
+  if (chosen_by_ && context_.self == Incarnation{}) {
+    drain_all();  // It has not joined, so it has nothing to move.
+  } else if (chosen_by_) {
+    choose();
+    return false;
+  }
   if (!fleet_.is_shutting_down()) {
     if (drain_.may_go(is_overdue)) {
       drain_.go();

@@ -38,6 +38,8 @@ class Shutdown {
     Time since_;
   };
 
+  void choose();
+  void write_out();
   void drain_all();
   bool are_pins_seen_to(bool is_overdue);
   bool is_announced() const;
@@ -51,6 +53,7 @@ class Shutdown {
   KeptDisk& disk_;
   GracefulStop& drain_;
 
+  std::optional<Time> chosen_by_;
   Time announced_by_;
   Progress writing_;
   Progress moving_;
