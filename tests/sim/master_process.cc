@@ -173,7 +173,7 @@ std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive
     clients_.erase(id);
     on_link_down(id);
   };
-  if (client.process->is_astray() != is_astray()) {
+  if (client.process->is_astray() != is_astray() || client.process->may_have_changed_sides()) {
     links_across_fork_.insert(id);
   }
   on_link_up(id, protocol::Party::kOwner, client.process->name());

@@ -316,6 +316,7 @@ void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settin
 }
 
 void OwnerProcess::on_fenced() {
+  note_fence();
   world_.require(is_astray() || cluster_.oracle.was_removed(member_),
                  name() + " was fenced, with no successor and no operator");
   restart_soon();

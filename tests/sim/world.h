@@ -112,8 +112,14 @@ class Process {
   uint64_t run() const { return run_; }
 
   // It is to be of a false history, which is kept from the oracle and from workers.
-  void set_astray(bool is_astray) { is_astray_ = is_astray; }
+  void set_astray(bool is_astray) {
+    is_astray_ = is_astray;
+    may_have_changed_sides_ = false;
+  }
   bool is_astray() const { return is_astray_; }
+  // The true side may fence an owner of the false one, whose next run then joins either.
+  void note_fence() { may_have_changed_sides_ = is_astray_; }
+  bool may_have_changed_sides() const { return may_have_changed_sides_; }
 
   void start();
   void start_if_dead();
@@ -143,6 +149,7 @@ class Process {
   bool running_ = false;
   bool paused_ = false;
   bool is_astray_ = false;
+  bool may_have_changed_sides_ = false;
   std::vector<Action> backlog_;
   bool is_poll_due_ = false;
   Time armed_for_ = Time::max();
