@@ -26,7 +26,7 @@ ones break. [The unreleased work](unreleased-work.md) tells what became of a lin
 |---|---|
 | Lost values | [335: a slow disk taken for hung](bug-335-a-slow-disk-taken-for-hung.md), [1: an owner joins a stray fleet](bug-01-owner-joins-a-stray-fleet.md), [2: an upgrade loses values](bug-02-upgrade-loses-values.md), [57: all owners stop at once](bug-57-all-owners-stop-at-once.md), [64: an answer for no copy](bug-64-an-answer-for-no-copy.md), [81: an owner's own undecided put](bug-81-own-undecided-put.md), [3: `wait` passes on a dead owner](bug-03-wait-passes-on-a-dead-owner.md), [4: a save on dead holders](bug-04-save-on-dead-holders.md), [5: a save on a bad copy](bug-05-save-on-a-bad-copy.md), [6: `if_absent` overwrites a pin](bug-06-if-absent-overwrites.md), [7: a frozen roster](bug-07-frozen-roster.md), [9: copies for an unheard shard](bug-09-copies-for-an-unheard-shard.md), [103: a drain ends too soon](bug-103-drain-ends-too-soon.md), [108: a former holder's word](bug-108-former-holders-word.md), [163: a bad copy's word](bug-163-a-bad-copys-word.md), [141: the status says to wipe a voter](bug-141-status-says-to-wipe-a-voter.md), [145: a removed master votes again](bug-145-a-removed-master-votes-again.md) |
 | The masters' disks and members | [11: a swallowed write error](bug-11-swallowed-write-error.md), [12: cached pages believed](bug-12-cached-pages-believed.md), [13: a succession weakens a group](bug-13-succession-weakens.md), [14: a removed voter counts](bug-14-removed-voter-counts.md), [15: an empty disk gives a voter up](bug-15-empty-disk-gives-up.md), [16: three masters of seven](bug-16-three-of-seven.md), [17: advice from stale masters](bug-17-advice-from-stale-masters.md), [18: old backups](bug-18-old-backups.md), [125: `recover` waits for a former host](bug-125-recover-waits-for-a-former-host.md), [19: `recover` refused](bug-19-recover-refused.md), [60: every voter restored](bug-60-every-voter-restored.md), [61: a false root](bug-61-false-root.md), [62: an owner of a backup](bug-62-owner-of-a-backup.md), [66: idle groups serve on backups](bug-66-idle-groups-on-backups.md), [67: the backups' terms](bug-67-terms-of-backups.md), [83: a right disk's last entry](bug-83-last-entry-overwritten.md), [84: one backup stops the rest](bug-84-one-backup-stops-the-rest.md), [115: a right disk that lags](bug-115-a-right-disk-that-lags.md), [126: only empty entries differ](bug-126-only-empty-entries-differ.md), [85: the first right disk](bug-85-first-right-disk.md), [94: a backup that lacks nothing](bug-94-backup-that-lacks-nothing.md), [95: forgotten reigns](bug-95-forgotten-reigns.md), [a reset reuses incarnations](bug-reset-reuses-incarnations.md), [a read error taken for damage](bug-read-error-taken-for-damage.md), [113: founders' addresses](bug-113-founders-addresses.md), [76: only master moves](bug-76-only-master-moves.md), [90: advice from a former master](bug-90-shard-stays-leaderless.md), [92: an objection to a former master](bug-92-objection-to-a-sound-master.md), [111: restarts fill the disk](bug-111-restarts-fill-the-disk.md), [183 to 185: the roll call waits](bugs-183-185-the-roll-call-waits.md), [187 and 188: a floor outlives its log](bugs-187-188-a-floor-outlives-its-log.md), [211: a retired disk leaves too soon](bug-211-a-retired-disk-leaves-too-soon.md) |
-| Stale or wrong bytes | [8: a late `Saved`](bug-08-late-saved.md), [10: a fence told too soon](bug-10-fence-told-too-soon.md), [27: stray writes](bug-27-stray-writes.md), [28: released memoryviews](bug-28-released-memoryviews.md), [112: keys of pointers](bug-112-keys-of-pointers.md), [73: put rereads its input](bug-73-put-rereads-its-input.md), [110: a get joins a fenced pull](bug-110-get-joins-a-fenced-pull.md), [139: Ctrl-C skips a block](bug-139-ctrl-c-skips-a-block.md), [164: any exception skips one](bug-164-a-lost-block.md), [165: dead holders are promised](bug-165-dead-holders-are-promised.md), [166: a changing buffer](bug-166-a-changing-buffer.md), [167: a quick founding](bug-167-a-quick-founding.md) |
+| Stale or wrong bytes | [8: a late `Saved`](bug-08-late-saved.md), [10: a fence told too soon](bug-10-fence-told-too-soon.md), [27: stray writes](bug-27-stray-writes.md), [28: released memoryviews](bug-28-released-memoryviews.md), [112: keys of pointers](bug-112-keys-of-pointers.md), [73: put rereads its input](bug-73-put-rereads-its-input.md), [110: a get joins a fenced pull](bug-110-get-joins-a-fenced-pull.md), [325: a fenced owner follows hints](bug-325-a-fenced-owner-follows-hints.md), [139: Ctrl-C skips a block](bug-139-ctrl-c-skips-a-block.md), [164: any exception skips one](bug-164-a-lost-block.md), [165: dead holders are promised](bug-165-dead-holders-are-promised.md), [166: a changing buffer](bug-166-a-changing-buffer.md), [167: a quick founding](bug-167-a-quick-founding.md) |
 | Wrong tokens | [20: another connector's pages](bug-20-failed-load-saved.md), [21: numbered images](bug-21-numbered-images.md), [22: scoring skips the wait](bug-22-scoring-skips-the-wait.md), [23: LMCache's keys](bug-23-lmcache-keys.md), [24: SGLang's arguments](bug-24-sglang-arguments.md), [25: LongRoPE](bug-25-longrope.md), [26: direct writes in vLLM](bug-26-direct-writes-in-vllm.md), [26: direct writes in SGLang](bug-26-sglang-direct-writes.md), [58: a failed load through LMCache](bug-58-failed-lmcache-load.md), [69: pages that no step computed](bug-69-pages-that-no-step-computed.md), [98: a video and its sound](bug-98-a-video-and-its-sound.md), [102: pages of a streaming session](bug-102-pages-of-a-streaming-session.md), [118: inputs that no hash covers](bug-118-inputs-that-no-hash-covers.md), [120: two tilings of an image](bug-120-two-tilings-of-an-image.md), [123: a clip split by a step](bug-123-a-clip-split-by-a-step.md), [124: pruned videos](bug-124-pruned-videos.md), [135: rotation by batch](bug-135-rotation-by-batch.md), [138: states in a padded page](bug-138-states-in-a-padded-page.md), [142: images that look ahead](bug-142-images-that-look-ahead.md), [143: pages without their scales](bug-143-pages-without-their-scales.md), [197: a state left within a page](bug-197-a-state-left-within-a-page.md), [198: a draft's own settings](bug-198-a-drafts-own-settings.md), [a stalled LMCache server](bug-stalled-lmcache-server.md) |
 | Calls that hang, fail or hold room | [30: a second long restore](bug-30-second-long-restore.md), [33: reads wait for each other](bug-33-reads-wait-for-each-other.md), [34: closed clients](bug-34-closed-clients.md), [35: cancelled calls](bug-35-cancelled-calls.md), [36: a queue closed from a thread](bug-36-queue-closed-from-a-thread.md), [37: a waiting put blocks its host](bug-37-waiting-put-blocks-its-host.md), [38: sliding came too late](bug-38-sliding-came-too-late.md), [40: a reset during a save](bug-40-reset-during-a-save.md), [41: `MultiConnector`'s policy](bug-41-multi-connectors-policy.md), [44: a fork while attaching](bug-44-fork-while-attaching.md), [55: views of tiny values](bug-55-tiny-views.md), [56, no catching up past a cut link](bug-56-no-catching-up-past-a-cut-link.md), [a lost handover](bug-lost-handover.md), [59: a reset waits in the caller's process](bug-59-reset-waits-in-the-callers-process.md) (**open**), [63: half of the masters restart](bug-63-half-of-the-masters.md), [97: a lost disk and a restart](bug-97-a-lost-disk-and-a-restart.md), [100: a neighbor in LMCache](bug-100-a-neighbor-in-lmcache.md), [119: a store's timeout ends vLLM](bug-119-a-stores-timeout-ends-vllm.md), [121: the first step changes the name](bug-121-first-step-changes-the-name.md), [65: a reservation keeps its owner](bug-65-a-reservation-keeps-its-owner.md), [71: timeouts of the wrong type](bug-71-timeouts-of-the-wrong-type.md), [72: a commit overruns its timeout](bug-72-commit-overruns-its-timeout.md), [87: an interrupted step loses a load](bug-87-interrupted-step-loses-a-load.md) (**partly open**), [copies with a full budget](bug-copies-with-a-full-budget.md), [a long batch overruns its timeout](bug-long-batch-overruns-its-timeout.md), [130: a second budget](bug-130-a-second-budget.md) (**open**), [226: a second try waits](bug-226-a-second-try-waits.md), [315: ranks in two namespaces](bug-315-ranks-in-two-namespaces.md), [300: a tenant never reconnects](bug-300-a-tenant-never-reconnects.md) |
 | Stops and starts | [128: an owner outstays its timeout](bug-128-an-owner-outstays-its-timeout.md), [129: unready owners go together](bug-129-unready-owners-go-together.md) (**open**), [131: exit status 1](bug-131-exit-status-1.md), [256 to 258: restarts that lose the pool](bugs-256-258-restarts-that-lose-the-pool.md), [340 to 342: what a disk gives back](bugs-340-342-what-a-disk-gives-back.md), [311 and 312: puts in namespaces](bugs-311-312-puts-in-namespaces.md) |

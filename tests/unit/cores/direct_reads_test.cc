@@ -208,13 +208,24 @@ TEST_F(DirectReads, AHintIsDeclinedForAValueThatHasEndedThoughItsBytesAreThere) 
 TEST_F(DirectReads, AHintIsDeclinedWithoutAServingLease) {
   const Digest key = remote_key();
   match(key);
-  for (size_t host = 0; host <= kReader; ++host) {
+  for (size_t host = 0; host < kReader; ++host) {
     rig_.set_latency(host, 1h);
   }
   rig_.pass(protocol::kServingLease);
 
   EXPECT_EQ(read(key), Status::kLent);
+  EXPECT_EQ(counts().hinted, 1);
   EXPECT_EQ(rig_.pieces_kept_for_workers(), 0);
+}
+
+TEST_F(DirectReads, AnOwnerWithoutAServingLeaseFollowsNoHint) {
+  const Digest key = remote_key();
+  match(key);
+  rig_.set_latency(kReader, 1h);
+  rig_.pass(protocol::kServingLease);
+
+  EXPECT_NE(read(key), Status::kLent);
+  EXPECT_EQ(counts().hinted, 0);
 }
 
 TEST_F(DirectReads, WithoutALinkTheValueComesThroughThePool) {

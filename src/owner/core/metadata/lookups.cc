@@ -168,6 +168,10 @@ bool Lookups::is_pending(const Digest& key) const {
   return shard(context_.shard_of(key)).pending.contains(key);
 }
 
+bool Lookups::has_lease(const Digest& key) const {
+  return links_.has_lease(context_.shard_of(key), context_.now);
+}
+
 bool Lookups::is_full(const Digest& key) const {
   return load_ >= kMostLoad &&
          shard(context_.shard_of(key)).load >= kMostLoad / context_.settings.shards;

@@ -51,6 +51,8 @@ class Lookups {
   void probe(std::vector<Digest> keys, Time deadline, DoneAt done, Options options);
   bool is_pending(const Digest& key) const;
 
+  bool has_lease(const Digest& key) const;
+
   // The load is the waiters and the lookups in flight. Several calls walk them, and must end well
   // within a lease. A shard that is silent can fill only its own share beyond the common part.
   bool is_full(const Digest& key) const;

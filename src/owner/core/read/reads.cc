@@ -243,10 +243,12 @@ bool Reads::is_worth_caching(Read& read, size_t index) const {
          read.keys_to_cache++ < kMostKeysToCache;
 }
 
-// A hint serves only the read that takes it, which began before the holder is asked.
+// A hint serves only the read that takes it, which began before the holder is asked. An owner
+// without a lease may have been fenced unawares, and so may serve nothing unless a master answers.
 bool Reads::take_hint(Read& read, size_t index) {
-  const std::optional<Whereabouts> hint = recent_.take_hint(read.request.keys[index], context_.now);
-  if (!hint || copies_.peek(hint->value.id) != nullptr) {
+  const Digest& key = read.request.keys[index];
+  const std::optional<Whereabouts> hint = recent_.take_hint(key, context_.now);
+  if (!hint || !lookups_.has_lease(key) || copies_.peek(hint->value.id) != nullptr) {
     return false;
   }
   Item& item = read.items[index];
