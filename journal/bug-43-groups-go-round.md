@@ -2,7 +2,7 @@
 
 **Found by** the review of 3b8f549 that tried it under load.
 
-**Partly open.** The groups no longer go round, but a leader can still change under such a load, and every change ends the owners' leases on its shards.
+**Fixed** at the sixth attempt, which [traced the leases](steady-masters.md) and not the handovers. That page has the limits that remain.
 
 **How it showed.** Three masters, each on one core with twelve busy loops and under 300 owners, handed their 49 groups over 200 to 430 times in 40 s.
 

@@ -1,7 +1,61 @@
 # The masters at the full rate
 
-What [lanes](lanes.md), [one message for a chain](chains.md), [cheap failovers](cheap-failovers.md) and [snapshots in place](snapshots-in-place.md) came to together.
-**Most aims are missed.** Unless a section says otherwise, five masters share 19 virtual cores of an EPYC, and 600 synthetic owners the other 13. No run had a wrong answer.
+What [lanes](lanes.md), [one message for a chain](chains.md), [tags](tags.md), [cheap failovers](cheap-failovers.md), [snapshots in place](snapshots-in-place.md) and [steadier leases](steady-masters.md) came to together.
+**On a quiet machine the masters carry the full rate, and keep their leases at twice that. The aims for waits and cores are missed, and so is that for separate machines.**
+Unless a section says otherwise, five masters share 19 virtual cores of an EPYC, and 600 synthetic owners the other 13. No run had a wrong answer.
+
+## The state of each aim
+
+At b6878051, with `bench/main_job.py`. Each row gives its three runs in order, and waits are a lookup's, in ms. The VM's host took cores in the first runs: 2.6 in the five minutes, 11 with `--spin`, up to 8.6 with one master, and otherwise up to 1.4.
+The five minutes, and the failover at their end, have 17 million keys. To save time the other loads last only 3 or 4 s, with a million keys, or 300,000 on five cores.
+
+| Aim | Result | |
+|---|---|---|
+| Five minutes: nothing refused | 8% of the saves and 0.6% of the lookups; 19 saves of 90 million; nothing | met in one run, nearly in another |
+| No lease lost | 480; none; none | met in two |
+| No leader changed | none | met |
+| Memory is flat | 11.3 to 11.9 GB; 10.2 to 10.4; 10.3 to 10.4. Under 1% in each second half. | met |
+| p99 twice the bare round trip's | 492; 44; 46, which is 133; 14; 15 times. The p50 is 10.5; 2.4; 2.0. | **missed** |
+| On 10 cores | 15.1; 16.3; 16.1 | **missed** |
+| With `--spin`, 0.6 ms | 560; 48; 83 | **missed** |
+| 1.5 and 2 times the rate, stalls, five cores: no lease lost, no leader changed | none | met |
+| 90% of the peak at twice the rate | 439; 510; 544 thousand puts, more than at 1.5 times, and no lookup refused | met |
+| With threads stalled for up to 100 ms | Nothing refused; p99 66; 59; 47 | met |
+| On five cores, at the full rate | 95; 82; 100% of their most puts, and no lookup refused | met in two |
+| On five cores, at twice the rate | 97; 69; 72%, with 0.6; 0.3; 0% of the lookups refused | **missed** in two |
+| Calm two seconds after twice the rate | p99 44; 15; 13. Before it, the last two had 15; 8. | about met |
+| The same on five cores | 84; 25; 37, against 105; 59; 16 | met in two |
+| The busiest master is killed: no lookup refused, every placement decided | None refused. Two million decided in 5.5 s, of which 1; 7; 8% were refused or aborted. | met, but **only 0.2 to 0.3 million were undecided at once** |
+| Their p99 is 100 ms | 286; 435; 254. The owners' own lateness was 185; 337; 141. | **missed** |
+| 2,000 owners lose no lease | None, with 13; 10; 2% of the saves refused. In the second run 19 groups moved, and we did not find why. | met |
+| 4 million lookups and a million puts | One master: 5.7 million, and 834; 857; 827 thousand, at a p99 of 719; 184; 198. At 2.2 million and 400,000 it is 245; 2.6; 2.6. | The owners' 13 cores are full, and so is its busiest thread |
+| A `match` of 16,000 plain keys in 10 ms | p50 20.4; 13.9; 12.6 | **missed** |
+| Bug 43's test | Six passes of six, on five cores of a busy VM | met |
+| The independent check's floods cost no lease | None beside 4 or 12 busy loops, but [every owner's beside 32](steady-masters.md#late-heartbeats) | **missed** |
+| ThreadSanitizer under load with faults | No report: the benchmark with a kill and with a pause, and two minutes of the independent check with 49 faults | met |
+| `under_faults.py` with real owners | Not run again here | |
+
+**The bottleneck is still frames.** Five leaders keep 3,000 links busy, with about 155,000 frames a second, and five replicas each miss their caches for every put. One master alone serves a third more on 11 cores, at a p99 of 2.6 ms.
+The synthetic owners also fill 12 of their 13 cores, and at p99 begin a lookup over 20 ms late, which counts as its wait.
+
+### Five masters of 8 cores, and twenty machines of owners
+
+Five minutes at the full rate, with 17 million keys, built just before 13df8aa5. The network is tunnelled, and speeds vary between runs. Waits are the median machine's p50 and p99. With the trials, this took 63 core-hours.
+
+| Shards | Saves refused | Leases lost | Groups moved | A lookup | A bare round trip | Most cores stolen from a master, over 30 s |
+|---|---|---|---|---|---|---|
+| 48 | 2.3% | 12,088 | 40 | 11, 252 | 5.4, 53 | 2.1 |
+| 48 | 1.9% | 10,256 | 20 | 13, 212 | 5.7, 47 | 3.2 |
+| 48 | 0.2% | 0 | 0 | 13, 59 | 6.6, 34 | 2.4 |
+| 15 | 3.0% | 66 | 0 | 12, 80 | 5.4, 42 | 2.3 |
+| 15 | 0.1% | 0 | 0 | 12, 41 | 6.2, 27 | 1.3 |
+
+**The aim is missed**, though no lookup was refused, and [before](#on-separate-machines) it was 18%, 256,000 leases and a hundred moves. One master heard no quorum in time for a second, and stepped down, three times in all. Its groups went back later.
+It should hand them over while it still has a lease, which is not built.
+
+**New fleets still get 48 shards.** Fifteen look better here and [on one machine](tags.md#at-the-full-rate), but have not been tried in an overload or a failover.
+
+The rest of this page is earlier work.
 
 ## With fewer frames and leaders
 
