@@ -117,20 +117,42 @@ TEST_F(DiskTier, AFullDiskEvictsWhatWasUsedLeastLately) {
   EXPECT_EQ(report().disowned_copies, 0) << "no record has outlived its copy";
 }
 
-TEST_F(DiskTier, ALargeValueAmongSmallOnesEvictsLittleMoreThanItsSize) {
-  constexpr uint64_t kLarge = 30;  // In small values.
-  put_more(kOnADisk - kOnADisk / 32);
-  // The free pages that LRU makes are then far apart.
-  for (const uint64_t first : {1, 2}) {
-    for (uint64_t number = first; number <= last_; number += 2) {
-      ASSERT_TRUE(has(number, 0) && has(number, 1));
-      rig_.pass(10ms);
-    }
-  }
-  ASSERT_TRUE(rig_.call(0, rig_.reserve(key(last_ + 1), kLarge * kSize).value()));
-  rig_.pass(2s);
+class ALargeValueOnAFullDisk : public DiskTier {
+ protected:
+  static constexpr uint64_t kLarge = 30;  // In small values.
 
-  EXPECT_TRUE(rig_.drive(0).row_of(key(last_ + 1)));
+  // Every other value is read first, so that the pages which LRU frees are far apart.
+  void put_among_small_ones(bool with_pins) {
+    while (++last_ < kOnADisk - kOnADisk / 32) {
+      ASSERT_EQ(put(last_, with_pins && last_ % 15 == 0), Outcome::kApplied);
+    }
+    for (const uint64_t first : {1, 2}) {
+      for (uint64_t number = first; number < last_; number += 2) {
+        ASSERT_TRUE(has(number, 0) && has(number, 1));
+        rig_.pass(10ms);
+      }
+    }
+    ASSERT_TRUE(rig_.call(0, rig_.reserve(key(last_), kLarge * kSize).value()));
+    rig_.pass(2s);
+  }
+};
+
+TEST_F(ALargeValueOnAFullDisk, EvictsLittleMoreThanItsSize) {
+  put_among_small_ones(/*with_pins=*/false);
+  EXPECT_TRUE(rig_.drive(0).row_of(key(last_)));
+  EXPECT_GT(count_readable(), last_ - 4 * kLarge);
+}
+
+TEST_F(ALargeValueOnAFullDisk, MovesPinsOnlyAtAStop) {
+  put_among_small_ones(/*with_pins=*/true);
+  EXPECT_FALSE(rig_.drive(0).row_of(key(last_)));
+
+  rig_.owner(0).leave();
+  rig_.pass(2s);
+  EXPECT_TRUE(rig_.drive(0).row_of(key(last_)));
+  for (uint64_t pin = 15; pin < last_; pin += 15) {
+    EXPECT_TRUE(rig_.drive(0).row_of(key(pin)));
+  }
   EXPECT_GT(count_readable(), last_ - 4 * kLarge);
 }
 

@@ -13,6 +13,9 @@ bool DiskEvictor::make_room(uint64_t pages) {
   if (is_scattered && clear_stretch(pages)) {
     return true;
   }
+  if (is_scattered && !is_stopping_) {
+    return false;
+  }
   stretch_.in_the_way.clear();
   const uint64_t wanted = std::max(disk_.pages() / kDiskPerHeadroom, free_before + pages);
   for (size_t tries = 0;
@@ -53,8 +56,8 @@ bool DiskEvictor::clear_stretch(uint64_t pages) {
   for (size_t tries = 0; tries < kMostDiskVictimsAtOnce && !stretch_.in_the_way.empty(); ++tries) {
     DiskCopy* copy = disk_.find(stretch_.in_the_way.back());
     stretch_.in_the_way.pop_back();
-    if (copy != nullptr && may_evict(*copy)) {
-      evict(*copy);
+    if (copy != nullptr && gives_way(*copy, pages)) {
+      displace(*copy);
     }
   }
   disk_.add_next_at(stretch_.first);
@@ -64,12 +67,9 @@ bool DiskEvictor::clear_stretch(uint64_t pages) {
 // From the next victim on, whose neighbours were written at about its time.
 std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint64_t pages) const {
   const DiskCopy* victim = disk_.next_victim();
-  if (victim == nullptr || victim->row.runs.empty()) {
-    return std::nullopt;
-  }
   const auto& runs = disk_.by_first_page_of_run();
-  Stretch stretch{victim->row.runs.front().first};
-  auto run = runs.find(stretch.first);
+  Stretch stretch{victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0};
+  auto run = runs.lower_bound(stretch.first);
   for (uint64_t left = pages + kMostDiskRowsPerStep; left > 0; --left) {
     if (stretch.first + pages > disk_.pages()) {
       stretch = {};
@@ -80,7 +80,7 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint64_t pages) co
     }
     const DiskCopy& copy = disk_.at(run->second);
     ++run;
-    if (may_evict(copy)) {
+    if (gives_way(copy, pages)) {
       stretch.in_the_way.push_back(copy.row.value.id);
     } else {
       stretch = {run != runs.end() ? run->first : disk_.pages()};
@@ -89,9 +89,21 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint64_t pages) co
   return std::nullopt;
 }
 
-bool DiskEvictor::may_evict(const DiskCopy& copy) const {
-  return copy.stage == DiskStage::kSaved && !copy.row.is_pinned &&
-         !(spares_copies_in_memory_ && copies_.is_saved_in_memory(copy.row.value.id));
+// A stop must write every value. So smaller ones that are in memory, even pins, are written again
+// elsewhere. At other times a power cut could take a pin meanwhile.
+bool DiskEvictor::gives_way(const DiskCopy& copy, uint64_t to_pages) const {
+  const bool must_move = is_stopping_ && copies_.is_saved_in_memory(copy.row.value.id);
+  return copy.stage == DiskStage::kSaved &&
+         (must_move ? copy.pages() < to_pages : !copy.row.is_pinned);
+}
+
+void DiskEvictor::displace(DiskCopy& copy) {
+  if (const WriteId value = copy.row.value.id; is_stopping_ && copies_.is_saved_in_memory(value)) {
+    disk_.end(copy);
+    copies_.offer_to_disk(*copies_.peek(value), DiskCandidate::Occasion::kReused);
+  } else {
+    evict(copy);
+  }
 }
 
 // An empty value counts too, since it may be a row that is lacking.
@@ -102,7 +114,7 @@ uint64_t DiskEvictor::pages_coming() const {
 
 void DiskEvictor::evict(DiskCopy& victim) {
   const bool is_in_memory = copies_.is_saved_in_memory(victim.row.value.id);
-  if (is_in_memory && spares_copies_in_memory_) {
+  if (is_in_memory && is_stopping_) {
     disk_.pass_over(victim);
   } else if (is_in_memory || !enforced(Safeguard::kEvictDiskByCommit)) {
     disk_.end(victim);

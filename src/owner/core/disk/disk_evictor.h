@@ -17,7 +17,7 @@ class DiskEvictor {
   // What was asked in an earlier epoch may be lost.
   void on_serving(GroupId shard);
   // Before a stop. They would only have to be written again, and push out the next.
-  void spare_copies_in_memory() { spares_copies_in_memory_ = true; }
+  void spare_copies_in_memory() { is_stopping_ = true; }
 
  private:
   // Pages in a row that are being freed for one value.
@@ -28,7 +28,8 @@ class DiskEvictor {
 
   bool clear_stretch(uint64_t pages);  // False if it finds none.
   std::optional<Stretch> find_stretch(uint64_t pages) const;
-  bool may_evict(const DiskCopy& copy) const;
+  bool gives_way(const DiskCopy& copy, uint64_t to_pages) const;
+  void displace(DiskCopy& copy);
   uint64_t pages_coming() const;
   void evict(DiskCopy& victim);
   void ask_shard(const DiskCopy& victim);
@@ -38,7 +39,7 @@ class DiskEvictor {
   Copies& copies_;
   DiskCopies& disk_;
   Stretch stretch_;
-  bool spares_copies_in_memory_ = false;
+  bool is_stopping_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -76,6 +76,10 @@ bool Shutdown::try_to_go(bool is_overdue) {
     return disk_.is_closed();
   }
   const size_t left = enforced(Safeguard::kWriteOutBeforeGoing) ? unwritten() : 0;
+  if (const uint64_t written = context_.counters.disk->written_bytes;
+      std::exchange(written_bytes_, written) != written) {
+    writing_ = {};  // A large value may have displaced many small ones.
+  }
   if (writing_.is_stuck(left, context_.now) || !disk_.outlives_run()) {
     drain_all();
   } else if (are_pins_seen_to(is_overdue) && left == 0 && is_announced()) {

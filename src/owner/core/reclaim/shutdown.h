@@ -55,6 +55,7 @@ class Shutdown {
 
   std::optional<Time> chosen_by_;
   Time announced_by_;
+  uint64_t written_bytes_ = 0;
   Progress writing_;
   Progress moving_;
   std::optional<Time> closed_by_;
