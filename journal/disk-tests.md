@@ -25,7 +25,7 @@ Every switch of the tier, and of its restarts, fails some seed. What first looke
 - **A loss with an intact row on a disk.** The row had been cleared, the power cut undid that, and a newer row with the same pages hid it. The owner had given that copy up before.
 - **A drain that never ends.** It ends after 60 s. Its only target shared a machine with a holder that had shut down, and so had to wait for that one's repair.
 - **A roll call that never ends**, in two seeds that had been founded anew and had then swapped in old disks. An owner resumes its disk's fleet until another one's root has a leader. The nemesis now gives
-  a former fleet's disk to one owner at most, and no seed has shown it since. In life it would take `--fresh`.
+  a former fleet's disk to one owner at most. It is [still possible](#open).
 
 ## On real processes
 
@@ -34,7 +34,15 @@ that it can lose another machine. Waiting for a lap of the scrub after each faul
 
 The first storm on full disks found [bug 335](bug-335-a-slow-disk-taken-for-hung.md), which 2,000 seeds had not.
 
-Two first demands were wrong, and were changed:
+Three first demands were wrong, and were changed:
 
 - **That 95% of the values outlast one machine's ailing disks.** 86% did. An owner without a working disk still takes repairs, and what it evicts ends for all holders. That costs hits, as promised, and the floor there is now a half.
 - **That `if_absent` replaces a value only between a fault and the next full repair.** A save may be the first to read a bad copy, long after. It is now excused for that key alone, if a harmed owner has reported that copy.
+- **That a storm heals with no order.** One put an old disk back after two masters of three had restarted, and its owners rightly waited for `poolkv reclaim-disks`. Storms now give that order, and the other scenarios still do not.
+
+## Open
+
+`--disks --zones` fails 4 of the 120 seeds from 5000, at f7447c9a. None gives a wrong answer, and CI does not run that pair.
+
+- **5027, 5033 and 5042: copies still share a zone**, 40 s after the other came back to an idle fleet. Read, and not proved: spreading spares a pool that is fuller than the holder's, and knows nothing of room on its disk.
+- **5025: the roll call of a new founding never ends.** The only owner that had registered did so while its disk was unusable. Most masters then restarted, and that disk still had the former fleet's label.

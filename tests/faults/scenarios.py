@@ -208,6 +208,7 @@ def disk_wreck_storm(rig: Rig, seconds: float) -> None:
 def storm_on_disks(rig: Rig, seconds: float) -> None:
     faults = [process.kill_machine, process.stop_owner, process.kill_leader, process.stop_leader]
     faults += [network.isolate_owner, network.split, disk.roll_back_disk]
+    rig.reclaims_disks = True
     shelves.stock(rig)
     storm(rig, seconds, tier.FAULTS + faults)
     shelves.await_hits(rig)

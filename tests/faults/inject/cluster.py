@@ -190,12 +190,15 @@ class Cluster:
         self.workers[-1].start()
         return self.workers[-1]
 
-    def await_health(self):
-        """It gives no order, whatever the status advises. A fleet that needs one fails the run."""
+    def await_health(self, reclaims_disks: bool = False) -> None:
+        """It gives no other order, whatever the status advises. The need of one fails the run."""
 
         def complaint():
             for process in self.daemons + self.workers + self.keepers:
                 process.check_alive()
+            status = self.tool.status() if reclaims_disks else None
+            if status and any(owner["awaits_order"] for owner in status["owners"]):
+                self.tool.order("reclaim-disks")
             unready = [daemon.name for daemon in self.daemons if daemon.page("/readyz") is None]
             return f"{unready} not ready" if unready else self.tool.ailment()
 

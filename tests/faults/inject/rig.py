@@ -31,6 +31,7 @@ class Rig:
         # If set, no other machine loses anything. Damage on a disk lies hidden until it is read,
         # so a fleet that seems whole again may not survive the loss of a second one.
         self.unlucky_machine: str | None = None
+        self.reclaims_disks = False  # For runs in which disks miss the restarts of most masters.
         self.has_ballast = False
         self.faults_in_force: list[str] = []  # From their start until they are wholly healed.
         self.passed_over: Counter[str] = Counter()  # How often each fault was unsuitable.
@@ -184,7 +185,7 @@ class Rig:
             self.cluster.await_leaders()
             audit.delete(self.stores[0], BALLAST)
             self.has_ballast = False
-        self.cluster.await_health()
+        self.cluster.await_health(self.reclaims_disks)
         self.log.write("repaired")
         self.cluster.tool.count_events(self.log)
         self._lost_machines.clear()

@@ -54,10 +54,17 @@ DiskState DiskOperations::state() const {
   return takes_work() && context_.now < fails_until_ ? DiskState::kFailing : state_;
 }
 
+bool DiskOperations::are_reads_stalled() const {
+  return (enforced(Safeguard::kSpareSlowDisks) ? overdue_reads_ : overdue_) > 0;
+}
+
+bool DiskOperations::takes_loads() const {
+  return state_ == DiskState::kWorking && !are_reads_stalled();
+}
+
 bool DiskOperations::hangs() const {
-  const size_t overdue = enforced(Safeguard::kSpareSlowDisks) ? overdue_reads_ : overdue_;
   return state_ == DiskState::kUnusable ||
-         (overdue > 0 && context_.now >= silent_since_ + kDiskHangsAfter);
+         (are_reads_stalled() && context_.now >= silent_since_ + kDiskHangsAfter);
 }
 
 DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {

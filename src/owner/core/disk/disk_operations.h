@@ -31,9 +31,7 @@ class DiskOperations {
   // While an overdue operation has not ended, nothing should begin that can wait.
   bool takes_work() const { return state_ == protocol::DiskState::kWorking && overdue_ == 0; }
   // A drive may be far behind with its writes, and still read well.
-  bool takes_loads() const {
-    return state_ == protocol::DiskState::kWorking && overdue_reads_ == 0;
-  }
+  bool takes_loads() const;
   // True once for each stall that a write has begun. Only a read can show whether the drive hangs.
   bool take_wish_for_read() { return std::exchange(wants_read_, false); }
   // A read is overdue, and nothing at all has ended for long.
@@ -50,6 +48,7 @@ class DiskOperations {
     bool is_overdue = false;
   };
 
+  bool are_reads_stalled() const;
   DiskOpId add(DiskCopy& copy, Kind kind, Done done);
   void on_overdue(DiskOpId id);
   void tell(Operation& operation, std::optional<DiskResult> result);
