@@ -44,7 +44,7 @@ def put_blocks(store: poolkv.Client, mib: int) -> list[str]:
     return keys
 
 
-def may_pin(store: poolkv.Client, key: str) -> bool:
+def may_pin(store: poolkv.Client, key: str | bytes) -> bool:
     verdicts = []
 
     def has_verdict() -> bool:
@@ -80,6 +80,27 @@ def test_hosts_together_pin_up_to_the_quota_and_no_further(start_cluster):
         assert not may_pin(store, "one more")
         cluster.tool("namespace", "set", "pins", "--pin-quota", "none")
         wait_until(lambda: may_pin(store, "one more"), "the quota is lifted")
+
+
+def test_pins_with_one_tag_count_in_a_shard_that_the_roots_leader_lacks(start_cluster):
+    """Each of six masters lacks one of six shards."""
+    cluster = start_cluster(masters=6, owners=2, pool_mib=32, flags=("--shards", 6))
+    cluster.tool("namespace", "set", "pins", "--pin-quota", "512KiB")
+    store = cluster.connect(0, "pins")
+    tags = {int(store.digest(tag)[:8], 16) * 6 >> 32: tag for tag in map(str, range(200))}
+    assert len(tags) == 6
+
+    def fill_the_quota_in_each_shard() -> None:
+        for tag in tags.values():
+            keys = store.tagged_keys(["a", "b", "c"], [tag] * 3)
+            assert [may_pin(store, key) for key in keys] == [True, True, False]
+            wait_until(lambda keys=keys: not any(store.delete_many(keys)), "they are deleted")
+
+    fill_the_quota_in_each_shard()
+    for master in cluster.masters:
+        if "\npoolkv_master_leads_root 1\n" in master.fetch("/metrics"):
+            master.kill()
+    fill_the_quota_in_each_shard()
 
 
 def test_a_flood_evicts_only_itself_through_restarts(start_cluster):
