@@ -73,6 +73,7 @@ struct Leading {
   GroupId group{};
   Term term{};
   MembershipHistory membership_history;
+  HintSince<Format::k11, bool> is_failover;  // And no handover.
 };
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,

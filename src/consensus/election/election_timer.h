@@ -22,6 +22,7 @@ class ElectionTimer {
   void defer(Time now);
   // True once for each attempt.
   bool should_campaign(const Membership& members, Time now);
+  bool has_campaigned() const { return attempts_ > 0; }  // Since it last had a leader.
 
  private:
   void promise(MasterId leader, Time now);

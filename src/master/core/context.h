@@ -35,9 +35,10 @@ struct Context {
   std::atomic<size_t> overdrawn_bytes = 0;  // Of all the shards' windows of proposals.
   Signal needs_round;                       // Some shard's leader has work that should not wait.
 
-  void announce(GroupId group, Term term) {
-    owners.announce({group, term, recovery.membership_history(group)});
+  protocol::Leading leading(GroupId group, Term term) const {
+    return {group, term, recovery.membership_history(group), groups.leads_by_failover(group)};
   }
+  void announce(GroupId group, Term term) { owners.announce(leading(group, term)); }
   protocol::FormatStatus format_status() const {
     return formats.status(groups.format(), fleet.facts(), owners);
   }

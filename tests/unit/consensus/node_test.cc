@@ -60,8 +60,10 @@ TEST_F(NodeTest, ALeaderThatIsKilledPausedOrCutOffIsReplacedInHalfASecond) {
   for (const auto& fault : faults) {
     fault();
     EXPECT_LT(time_to_new_leader(), 500ms);
+    EXPECT_TRUE(machine(fleet_->sure_leader(kShard).value()).node->leads_by_failover(kShard));
     fleet_->heal();
     ASSERT_TRUE(settles());
+    EXPECT_FALSE(machine(1).node->leads_by_failover(kShard));
   }
 }
 

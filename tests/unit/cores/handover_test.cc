@@ -20,10 +20,11 @@ class LeaseHandoverTest : public testing::Test {
     lead(1);
   }
 
-  void lead(uint64_t master) {
-    links_.on_leading(LinkId{master}, {kMoved, Term{master}});
+  void lead(uint64_t master, bool is_failover = false) {
+    links_.on_leading(LinkId{master}, {kMoved, Term{master}, {}, is_failover});
     links_.flush();
     links_.on_renewed(kMoved, {state_.now});
+    links_.flush();
   }
 
   void pass(Duration span) {
@@ -89,6 +90,13 @@ TEST_F(LeaseHandoverTest, AnyFurtherEpochEndsTheEarlierLease) {
   links_.on_leading(LinkId{1}, {kMoved, Term{4}});
   links_.resign();
   EXPECT_EQ(shown_deadline_, Time{});
+}
+
+TEST_F(LeaseHandoverTest, NoLeaseIsKeptAfterAnElection) {
+  lead(2, /*is_failover=*/true);
+  EXPECT_FALSE(leader_waits_);
+  EXPECT_EQ(shown_epoch_, Epoch{2});
+  EXPECT_GT(shown_deadline_, state_.now);
 }
 
 TEST_F(LeaseHandoverTest, NoLeaseIsKeptFromALeaderThatIsGone) {

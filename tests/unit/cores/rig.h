@@ -127,6 +127,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
                 const CommitHistory& /*commit_history*/) const override {
     return is_believing_;
   }
+  bool leads_by_failover(GroupId /*group*/) const override { return false; }
   Time last_in_step(GroupId /*group*/) const override { return now_; }
   bool is_in_step(GroupId /*group*/, Time /*now*/) const override { return true; }
   CommitHistory commit_history(GroupId /*group*/) const override { return {}; }

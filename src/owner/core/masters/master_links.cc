@@ -121,12 +121,12 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
       (leading.term == group.term && link == group.link)) {
     return;
   }
-  // If the last leader is gone, the election has kept overwrites waiting long enough.
   const bool keeps_lease = group.link != LinkId{} && leading.term > group.term && !has_news &&
                            state_.format >= Format::k11 &&
                            group.deadline > state_.now + kLastOfEarlierLease &&
                            !group.earlier_deadline;
   group.term = leading.term;
+  group.has_failed_over = *leading.is_failover;
   witness(leading.group, leading.term);
   group.link = link;
   note_leaders();
@@ -160,6 +160,8 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   witness(shard, renewed.term_span);
   if (!group.earlier_deadline) {
     hooks_.show_lease(shard, group.epoch, group.deadline);
+  } else if (group.has_failed_over) {
+    leave_earlier_lease(shard);  // The election has kept overwrites waiting long enough.
   }
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);

@@ -135,6 +135,7 @@ class MasterLinks {
     bool owes_confirmation = false;
     bool has_been_whole = false;
     bool is_crowded = false;
+    bool has_failed_over = false;  // To this leader.
   };
 
   const Group& group(GroupId id) const;
