@@ -36,3 +36,4 @@ def test_a_share_of_each_chain_reaches_the_masters(tmp_path):
     sent = json.loads(path.read_text())["step_1"]["per_request"]
     assert sent["probe"] == pytest.approx(20 * 0.2, rel=0.2)
     assert sent["read"] < 0.2 * sent["probe"]
+    assert sent["probe"] + sent["read"] == pytest.approx(1.1 * 20 * 0.2, abs=0.8)
