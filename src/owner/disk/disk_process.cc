@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 #include <thread>
 
 #include "base/codec.h"
@@ -137,10 +138,15 @@ void run_if_disk_process(int argc, char** argv) {
                                          pool::Access::kReadWrite);
   POOLKV_CHECK(mapping);
   DiskFiles files;
+  std::mutex opening;  // Orders each call after the one that opened the files.
   for (size_t number = 0; number < sockets.size(); ++number) {
     std::thread([&, number] {
       const Fd& socket = sockets[number];
       while (const auto call = receive_message<DiskChannel::Call>(socket)) {
+        std::unique_lock lock(opening);
+        if (call->kind != CallKind::kOpen) {
+          lock.unlock();
+        }
         send_message(socket, carry_out(*call, folder, files, nth_buffer(*mapping, number)));
       }
     }).detach();

@@ -61,7 +61,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DiskTier.WrongBytes* DiskTier.AHintOfAnOverwritten* DiskTier.TheRows*
                     DiskTier.AHintOfAValueWhoseEnd* DiskTier.AnOverdueLoad* DiskTier.ThePagesOf*
                     DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*
-                    DiskTier.TheRows*)
+                    DiskTier.TheRows* DiskTier.ADiskThatIsO*)
   list(APPEND safeguards doubt-unclosed-disk keep-doubt doubt-old-disk write-out-before-going
                          move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*

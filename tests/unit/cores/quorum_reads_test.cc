@@ -228,6 +228,15 @@ TEST_F(QuorumReadsTest, OnlyVotersOfOneMembershipCount) {
   EXPECT_TRUE(is_decided<Absent>());
 }
 
+TEST_F(QuorumReadsTest, OnlyVotersOfOneMembershipSettleADisagreement) {
+  start_round();
+  answer(4, Absent{}, masters({1, 2, 3, 4, 5, 6}));
+  answer(2, Absent{});
+  answer(3, Absent{});
+  answer(5, value(1));
+  EXPECT_FALSE(verdict_);
+}
+
 TEST_F(QuorumReadsTest, AMasterThatOthersKnowToBeReplacedDoesNotCount) {
   start_round();
   answer(2, Absent{});
