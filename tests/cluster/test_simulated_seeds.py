@@ -3,10 +3,11 @@
 import subprocess
 
 from harness import BIN
+from known_bugs import known_bug, promise
 
 
-def assert_passes(seed):
-    command = [BIN.parent / "test-bin/poolkv-sim", "--seed", str(seed)]
+def assert_passes(seed, *flags):
+    command = [BIN.parent / "test-bin/poolkv-sim", "--seed", str(seed), *flags]
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     assert done.returncode == 0, done.stdout
 
@@ -33,3 +34,9 @@ def test_the_root_lets_a_stranded_master_go_as_soon_as_it_has_no_vote():
 
 def test_a_copy_that_vanishes_while_its_put_is_undecided_is_repaired_once_it_is_wanted():
     assert_passes(400811368)
+
+
+@known_bug(326, by_a_race=True)
+def test_simulated_copies_on_disks_are_moved_apart_once_their_zone_is_back():
+    with promise():
+        assert_passes(21060063, "--disks", "--zones")
