@@ -61,11 +61,11 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DiskTier.WrongBytes* DiskTier.AHintOfAnOverwritten* DiskTier.TheRows*
                     DiskTier.AHintOfAValueWhoseEnd* DiskTier.AnOverdueLoad* DiskTier.ThePagesOf*
                     DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*
-                    DiskTier.TheRows* DiskTier.ADiskThatIsO*)
+                    DiskTier.TheRows* DiskTier.ADiskThatIsOnlyBehind*)
   list(APPEND safeguards doubt-unclosed-disk keep-doubt doubt-old-disk write-out-before-going
                          move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
-                    DiskRestarts.AllOwners* Shutdowns.OnlyPins*)
+                    DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

@@ -109,6 +109,16 @@ TEST_F(DiskRestarts, AllOwnersShutDownAndEveryValueComesBack) {
   EXPECT_EQ(rig_.pulls(), pulls);
 }
 
+TEST_F(DiskRestarts, AnOwnerGoesOnlyOnceItHasWrittenAllOut) {
+  write_nothing_more();
+  put_more(8);
+  rig_.drive(0).set_holding_writes(true);
+  EXPECT_FALSE(goes(0, 1500ms));
+  rig_.drive(0).set_holding_writes(false);
+  EXPECT_TRUE(goes(0));
+  EXPECT_NE(rig_.drive(0).row_of(key(last_)), nullptr);
+}
+
 TEST_F(DiskRestarts, AfterACrashTheRecordsDecide) {
   put_more(4);
   const MemoryDrive before = rig_.drive(0);
