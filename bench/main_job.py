@@ -43,7 +43,7 @@ REPLAYS |= {
     "disk-conversations-25": (CONVERSATIONS, f"{TINY}767KiB --load 15"),
     "disk-conversations-8": (CONVERSATIONS, f"{TINY}245KiB --load 15"),
 }
-# The pools hold all of these, so with disks too every hit is from memory.
+# With disks too, the conversations' hits are all from memory here, and 98% of the agents'.
 IN_MEMORY = {
     "agents-in-memory": (AGENTS, "--block-size 128KiB --pool 512MiB --requests 900 --load 30"),
     "conversations-in-memory": (
