@@ -11,12 +11,11 @@
 #include <thread>
 
 #include "pool/available_memory.h"
+#include "pool/backing.h"
 #include "pool/overhead.h"
 
 namespace poolkv::pool {
 namespace {
-
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which is newer than Debian 12's C library.
 
 // What one thread backs at a time.
 constexpr uint64_t kStepBytes = 32 * kMiB;
@@ -44,22 +43,6 @@ Result<> await_memory(uint64_t needed) {
     }
   }
   return {};
-}
-
-bool allocate(const Fd& file, uint64_t offset, uint64_t bytes) {
-  while (fallocate(file.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes)) != 0) {
-    if (errno != EINTR) {
-      return false;
-    }
-  }
-  return true;
-}
-
-// This works even where shared memory gets no huge pages by default. The kernel collapses only a
-// range that has a page already, and fills the rest of it with zeros.
-bool make_huge_page(const SharedMemory& segment, uint64_t offset) {
-  return allocate(segment.file, offset, 1) &&
-         madvise(segment.mapping.at<void>(offset), kHugePageBytes, kMadviseCollapse) == 0;
 }
 
 // Gives how many of the bytes are in huge pages, or nothing if some are not backed.

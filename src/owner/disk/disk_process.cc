@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "pool/backing.h"
 
 namespace poolkv::owner {
 
@@ -216,6 +217,10 @@ Result<std::unique_ptr<DiskProcess>> DiskProcess::start(const std::filesystem::p
   auto memory = pool::share_memory("poolkv-disk-buffers", bytes, pool::Writers::kAnyone);
   if (!memory) {
     return memory.error();
+  }
+  // The drive then takes a buffer as one segment. See journal/disk-files.md.
+  for (uint64_t offset = 0; offset < bytes; offset += pool::kHugePageBytes) {
+    pool::make_huge_page(*memory, offset);
   }
   std::unique_ptr<DiskProcess> process(new DiskProcess(std::move(memory->mapping)));
 

@@ -15,7 +15,7 @@ struct DiskDepth {
   uint64_t bytes = 0;
 };
 // Loads are what readers wait for, so they get enough to keep a fast drive busy.
-inline constexpr DiskDepth kLoadDepth{64, 32 * kMiB};
+inline constexpr DiskDepth kLoadDepth{512, 32 * kMiB};
 inline constexpr DiskDepth kWriteBehindDepth{32, 16 * kMiB};
 // A slow disk keeps no more of the pool than this from puts, for each kind of work.
 inline constexpr uint64_t kPoolPerDiskWindow = 16;

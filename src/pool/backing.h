@@ -1,0 +1,11 @@
+// Gives shared memory its pages.
+#pragma once
+
+#include "pool/memory.h"
+
+namespace poolkv::pool {
+
+bool allocate(const Fd& file, uint64_t offset, uint64_t bytes);
+bool make_huge_page(const SharedMemory& segment, uint64_t offset);
+
+}  // namespace poolkv::pool
