@@ -1,5 +1,51 @@
 # The closing check of release 0.2
 
+## With disks and tags
+
+[The second checker](independent-check.md) was run again, by one who wrote none of the disk tier, the tags or the new leases. **No answer was wrong, and no value was lost within what R covers. Floods still cost leases.**
+
+All 42 scenarios ran with disks and with keys from `chain_keys` and `tagged_keys`, a third of them also with keepers. The 38 that need neither disks nor keepers also ran plain. Most pools with disks had 64 MiB, and a
+killed machine came back with its own disk, an old copy or none. The disks were four times as large, and in memory in all runs but two. Six scenarios are new: orderly reboots of everything with R = 1 and 2, blackouts,
+crashes of all owners, and handovers beside cuts with three and five masters.
+
+| Code | Seeds | Runs that held | Operations | Faults |
+|---|---|---|---|---|
+| 5cb0145a to 899a8735: every scenario | 200000 to 200239 | 89 of 93 | 9,926,465 | 930 |
+| ac0c9ff3 to 05f88d7d, after the fix of bug 325: about half of them | 200204, and 200301 to 200512 | 42 of 46 | 4,332,009 | 468 |
+
+Most had 25 s of faults. The counts are of the runs that held, which had over 500,000 hits from disk. Of the other eight, five lost leases in a flood, and one was [bug 325](bug-325-a-fenced-owner-follows-hints.md).
+In two, the checker's operator gave `poolkv recover` without `--data-dir`. Those seeds passed once it followed the guide.
+
+**What it cannot show.** With disks, an owner's bytes can only be bounded, since the status does not say what is in both tiers. Its copies are counted exactly. A kill loses no unsynced write. These runs had no named
+namespaces, clears or quotas, which only the simulator covered.
+
+### Leases in floods
+
+`overload-5` ran three times and `overload` twice, on two or four cores of a busy machine. Here a master's stall excused nothing. No leader changed in any flood.
+
+| Busy loops on the masters' one core | Floods | In which owners lost leases | Stalls that the masters counted |
+|---|---|---|---|
+| 4 | 6 | 0 | 0 |
+| 12 | 5 | 0 | 0 or 1 |
+| 32 | 5 | 5: all five owners in four of them, and two in one with three masters | 33 to 110 |
+
+### Fresh seeds
+
+The simulator ran 5,330 seeds from 20000000: plain, with each flag, with four sets of flags, and all those again with `--disks`. Nine failed.
+
+| With | What failed | Seeds |
+|---|---|---|
+| `--disks --zones` | [Bug 326](bug-326-copies-on-disks-stay-in-one-zone.md), which is open | 7 of 165 |
+| The same | The p99 of reads grew 3.1 times | 21060042 |
+| `--disks` | A save counted on a copy that the oracle had not seen | 21000222 |
+
+In the last, the save had joined a load that read the copy 33 µs before the call began. The copy was intact on its disk, where the oracle did not look, and now does.
+
+Before owners took copies back from their disks, 19 of 520 seeds with `--disks` had failed, 16 of them with `--kept-pools`. All passed afterwards, and none was looked into. That may hide a change of timing: in
+20070004, an overload had cost a lease.
+
+The list of promises lacked eight, of disks, handovers and chains' keys. The rest of this file is about the check before these features.
+
 ## The question for separate machines
 
 Do direct restores, the new masters and kept pools keep every promise on separate machines, through power loss, cuts and an upgrade from 4dea12d?
