@@ -30,7 +30,7 @@ ones break. [The unreleased work](unreleased-work.md) tells what became of a lin
 | Wrong tokens | [20: another connector's pages](bug-20-failed-load-saved.md), [21: numbered images](bug-21-numbered-images.md), [22: scoring skips the wait](bug-22-scoring-skips-the-wait.md), [23: LMCache's keys](bug-23-lmcache-keys.md), [24: SGLang's arguments](bug-24-sglang-arguments.md), [25: LongRoPE](bug-25-longrope.md), [26: direct writes in vLLM](bug-26-direct-writes-in-vllm.md), [26: direct writes in SGLang](bug-26-sglang-direct-writes.md), [58: a failed load through LMCache](bug-58-failed-lmcache-load.md), [69: pages that no step computed](bug-69-pages-that-no-step-computed.md), [98: a video and its sound](bug-98-a-video-and-its-sound.md), [102: pages of a streaming session](bug-102-pages-of-a-streaming-session.md), [118: inputs that no hash covers](bug-118-inputs-that-no-hash-covers.md), [120: two tilings of an image](bug-120-two-tilings-of-an-image.md), [123: a clip split by a step](bug-123-a-clip-split-by-a-step.md), [124: pruned videos](bug-124-pruned-videos.md), [135: rotation by batch](bug-135-rotation-by-batch.md), [138: states in a padded page](bug-138-states-in-a-padded-page.md), [142: images that look ahead](bug-142-images-that-look-ahead.md), [143: pages without their scales](bug-143-pages-without-their-scales.md), [197: a state left within a page](bug-197-a-state-left-within-a-page.md), [198: a draft's own settings](bug-198-a-drafts-own-settings.md), [a stalled LMCache server](bug-stalled-lmcache-server.md) |
 | Calls that hang, fail or hold room | [30: a second long restore](bug-30-second-long-restore.md), [33: reads wait for each other](bug-33-reads-wait-for-each-other.md), [34: closed clients](bug-34-closed-clients.md), [35: cancelled calls](bug-35-cancelled-calls.md), [36: a queue closed from a thread](bug-36-queue-closed-from-a-thread.md), [37: a waiting put blocks its host](bug-37-waiting-put-blocks-its-host.md), [38: sliding came too late](bug-38-sliding-came-too-late.md), [40: a reset during a save](bug-40-reset-during-a-save.md), [41: `MultiConnector`'s policy](bug-41-multi-connectors-policy.md), [44: a fork while attaching](bug-44-fork-while-attaching.md), [55: views of tiny values](bug-55-tiny-views.md), [56, no catching up past a cut link](bug-56-no-catching-up-past-a-cut-link.md), [a lost handover](bug-lost-handover.md), [59: a reset waits in the caller's process](bug-59-reset-waits-in-the-callers-process.md) (**open**), [63: half of the masters restart](bug-63-half-of-the-masters.md), [97: a lost disk and a restart](bug-97-a-lost-disk-and-a-restart.md), [100: a neighbor in LMCache](bug-100-a-neighbor-in-lmcache.md), [119: a store's timeout ends vLLM](bug-119-a-stores-timeout-ends-vllm.md), [121: the first step changes the name](bug-121-first-step-changes-the-name.md), [65: a reservation keeps its owner](bug-65-a-reservation-keeps-its-owner.md), [71: timeouts of the wrong type](bug-71-timeouts-of-the-wrong-type.md), [72: a commit overruns its timeout](bug-72-commit-overruns-its-timeout.md), [87: an interrupted step loses a load](bug-87-interrupted-step-loses-a-load.md) (**partly open**), [copies with a full budget](bug-copies-with-a-full-budget.md), [a long batch overruns its timeout](bug-long-batch-overruns-its-timeout.md), [130: a second budget](bug-130-a-second-budget.md) (**open**), [226: a second try waits](bug-226-a-second-try-waits.md), [315: ranks in two namespaces](bug-315-ranks-in-two-namespaces.md), [300: a tenant never reconnects](bug-300-a-tenant-never-reconnects.md) |
 | Stops and starts | [128: an owner outstays its timeout](bug-128-an-owner-outstays-its-timeout.md), [129: unready owners go together](bug-129-unready-owners-go-together.md) (**open**), [131: exit status 1](bug-131-exit-status-1.md), [256 to 258: restarts that lose the pool](bugs-256-258-restarts-that-lose-the-pool.md), [340 to 342: what a disk gives back](bugs-340-342-what-a-disk-gives-back.md), [311 and 312: puts in namespaces](bugs-311-312-puts-in-namespaces.md) |
-| An owner's disk | [350: a large value empties the disk](bug-350-a-large-value-empties-the-disk.md), [351: an early stop drains the disk](bug-351-an-early-stop-drains-the-disk.md), [352: a bad disk outstays a shutdown](bug-352-a-bad-disk-outstays-a-shutdown.md) (**open**) |
+| An owner's disk | [350: a large value empties the disk](bug-350-a-large-value-empties-the-disk.md), [351: an early stop drains the disk](bug-351-an-early-stop-drains-the-disk.md), [352: a bad disk outstays a shutdown](bug-352-a-bad-disk-outstays-a-shutdown.md) (**open**), [353: a smaller disk cuts values off](bug-353-a-smaller-disk-cuts-values-off.md), [354: an unread disk is taken for empty](bug-354-an-unread-disk-taken-for-empty.md) (**open**) |
 | Load and links | [29: floods wedge an owner](bug-29-floods-wedge-an-owner.md), [31: an owner misses a moved master](bug-31-owner-misses-a-moved-master.md), [32: a handshake without a deadline](bug-32-handshake-without-a-deadline.md), [39: small values](bug-39-small-values.md), [43: groups go round](bug-43-groups-go-round.md) (**partly open**), [79: an heir without a quorum](bug-79-heir-without-a-quorum.md), [80: a leader that cannot commit](bug-80-leader-that-cannot-commit.md), [88: a failed handover is repeated](bug-88-failed-handover-repeated.md), [99: old hosts lose each other](bug-99-old-hosts-lose-each-other.md), [114: probes pass where no value does](bug-114-probes-pass-where-no-value-does.md), [116: a retired disk keeps its shards](bug-116-a-retired-disk-keeps-its-shards.md), [117: owners lose the masters](bug-117-owners-lose-the-masters.md), [136: owners miss the last host](bug-136-owners-miss-the-last-host.md) (**partly open**), [137: a host name moves](bug-137-a-host-name-moves.md) (**open**), [132: an empty disk at a former address](bug-132-an-empty-disk-at-a-former-address.md) (**partly open**), [133: snapshots behind a slow link](bug-133-snapshots-behind-a-slow-link.md), [140: the root's leader misses a stranded master](bug-140-root-misses-the-stranded.md), [147: a successor cut off from the root](bug-147-a-successor-cut-off-from-the-root.md) (**open**), [148: no disk has the fleet's id](bug-148-no-disk-has-the-fleets-id.md), [151: former hosts cut off from the root](bug-151-former-hosts-cut-off-from-the-root.md) (**open**), [96: slow disks](bug-96-slow-disks.md), [89: a removal past a cut](bug-89-removal-past-a-cut.md), [122: two disks of a moved shard](bug-122-two-disks-of-a-moved-shard.md), [91: a cut link before the group was whole](bug-91-no-catching-up-during-a-replacement.md), [a burst of tiny pulls](bug-burst-of-tiny-pulls.md), [a lap overruns within a frame](bug-lap-overruns-within-a-frame.md), [a passing failure of DNS](bug-advertise-and-dns.md), [68: repairs ignore room](bug-68-repairs-ignore-room.md), [70: pins stay heaped](bug-70-pins-stay-heaped.md) (**partly open**), [86: drains fill the first successor](bug-86-drains-fill-the-first-successor.md) (**partly open**), [104: no relief while a repair is stuck](bug-104-no-relief-while-stuck.md), [109: late answers](bug-109-late-answers.md), [190: stripes on a slow link](bug-190-stripes-on-a-slow-link.md), [261 to 263: saves shed without need](bugs-261-263-saves-shed-without-need.md), [320: late news of a flood](bug-320-late-news-of-a-flood.md), [326: copies on disks stay in one zone](bug-326-copies-on-disks-stay-in-one-zone.md) (**open**), [360: overwrites wait after a failover](bug-360-overwrites-wait-after-a-failover.md) |
 | False reports | [295: a dead host counted as another](bug-295-a-dead-host-counted-as-another.md), [42: `events` goes deaf](bug-42-events-go-deaf.md), [101: events miss the only master](bug-101-events-miss-the-only-master.md), [45: refused puts counted as saved](bug-45-refused-puts-counted-as-saved.md), [copies counted as values](bug-copies-counted-as-values.md), [an order that worked reports a failure](bug-order-reports-failure.md), [the tool believes a stray master](bug-tool-believes-a-stray-master.md), [SGLang's clear](bug-sglang-clear.md), [the simulator's late drain](bug-late-drain-in-the-simulator.md), [74: drain ends unnoticed](bug-74-drain-ends-unnoticed.md), [75: latest events lack the root](bug-75-latest-events-lack-the-root.md), [77: reset stops halfway](bug-77-reset-stops-halfway.md), [105: settings that a master ignored](bug-105-settings-ignored.md), [106: two `up` in one folder](bug-106-two-ups.md), [134: founders at odds](bug-134-founders-at-odds.md), [107: more pinned than saved](bug-107-more-pinned-than-saved.md), [127: a vanished copy never wanted](bug-127-a-vanished-copy-never-wanted.md), [144: positions taken for weights](bug-144-positions-taken-for-weights.md), [146: `events` keeps the wrong link](bug-146-events-keep-the-wrong-link.md) |
 | Security | [46: a planted folder](bug-46-planted-folder.md), [47: handshakes on the consensus thread](bug-47-handshakes-on-the-consensus-thread.md), [48: strangers fail probes](bug-48-strangers-fail-probes.md), [49: a forged reset](bug-49-forged-reset.md), [82: a forged reset after a missed one](bug-82-forged-reset-after-a-missed-one.md), [93: a forged `recover`](bug-93-forged-recover.md), [50: a locked data folder](bug-50-locked-data-folder.md), [51: colliding digests](bug-51-colliding-digests.md), [52: a lingering socket](bug-52-lingering-socket.md), [53: mailboxes](bug-53-mailboxes.md), [54: any certificate read the status](bug-54-any-certificate-read-the-status.md), [a heartbeat for a newcomer](bug-heartbeat-for-a-newcomer.md), [78: encryption cannot be rolled](bug-78-encryption-cannot-be-rolled.md), [149: two replies in one mailbox](bug-149-two-replies-in-one-mailbox.md), [150: holes in mailboxes](bug-150-holes-in-mailboxes.md) (**open**) |

@@ -609,6 +609,11 @@ void Daemon::on_events(std::span<const transfer::Event> events) {
   });
 }
 
+// As in a crash, which leaves the pool and the disk to a successor. A stop would give them up.
+void Daemon::on_disk_refused(const Error& error) {
+  std::_Exit(service::complain(error));
+}
+
 void Daemon::on_disk_opened(std::optional<DiskContents> contents) {
   tell([&](Time now) { core_.on_disk_opened(std::move(contents), now); });
   act();

@@ -106,6 +106,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   MutableByteSpan pool_bytes(Extent extent) override { return pool_.bytes(extent); }
   void on_disk_opened(std::optional<DiskContents> contents) override;
+  void on_disk_refused(const Error& error) override;
   void on_disk_done(std::span<const DiskCompletion> completions) override;
 
   static constexpr Duration kComplaintInterval = 5s;

@@ -1,5 +1,7 @@
 #include "owner/disk/disk_index.h"
 
+#include "service/units.h"
+
 namespace poolkv::owner {
 namespace {
 
@@ -26,6 +28,14 @@ Result<> write_rows(DiskChannel& disk, const std::map<DiskRowId, RowBytes>& rows
     }
   }
   return {};
+}
+
+Error too_small(uint64_t former_bytes) {
+  return {ErrorCode::kInvalidArgument,
+          "it had a size of " + service::format_size(former_bytes) +
+              ", and a smaller one would cut values off. Keep --disk-size " +
+              std::to_string(former_bytes) +
+              ", or drain this owner at that size first, or give its values up with --fresh"};
 }
 
 }  // namespace
@@ -76,9 +86,11 @@ Result<> DiskIndex::check_owner(const IndexHeader& header) const {
 // would find the row of a value that has ended meanwhile.
 Result<std::vector<IndexRow>> DiskIndex::read_rows(DiskChannel& disk, uint64_t label_id) {
   const Result<uint64_t> file_bytes = disk.size(DiskFile::kIndex);
-  if (!file_bytes) {
-    return file_bytes.error();
+  const Result<uint64_t> former_bytes = file_bytes ? disk.size(DiskFile::kValues) : file_bytes;
+  if (!former_bytes) {
+    return former_bytes.error();
   }
+  const auto former_pages = static_cast<uint32_t>(*former_bytes / kDiskPageBytes);
   const uint64_t end = std::min(*file_bytes, offset_of(DiskRowId{UINT32_MAX}));
   std::vector<IndexRow> rows;
   for (DiskRowId id{}; offset_of(id) < end; id = successor(id)) {
@@ -90,8 +102,14 @@ Result<std::vector<IndexRow>> DiskIndex::read_rows(DiskChannel& disk, uint64_t l
       }
     }
     const ByteSpan bytes = disk.buffer().subspan(place * kRowBytes, kRowBytes);
-    if (auto row = decode_row(bytes, id, label_id, pages_); row && raw(id) < pages_) {
+    const auto row_within = [&](uint32_t pages) {
+      return raw(id) < pages ? decode_row(bytes, id, label_id, pages) : std::nullopt;
+    };
+    if (auto row = row_within(pages_)) {
       rows.push_back(*std::move(row));
+    } else if (former_pages > pages_ && row_within(former_pages)) {
+      would_lose_rows_ = true;
+      return too_small(*former_bytes);
     } else if (!is_blank(bytes)) {
       clear(id);
     }

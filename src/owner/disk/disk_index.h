@@ -16,8 +16,10 @@ class DiskIndex {
  public:
   DiskIndex(std::string owner, uint32_t pages) : owner_(std::move(owner)), pages_(pages) {}
 
-  // These three are for one thread. An error says why the owner must do without the disk.
+  // These four are for one thread. An error says why the owner must do without the disk.
   Result<DiskContents> load(DiskChannel& disk);
+  // Whether `load` has failed because the disk is now too small for its rows.
+  bool would_lose_rows() const { return would_lose_rows_; }
   // Takes away the headers and the rows in one step, unless they are known to be another owner's.
   Result<> erase(DiskChannel& disk);
   // Makes the changes so far durable, and then the label.
@@ -44,6 +46,7 @@ class DiskIndex {
   const uint32_t pages_;
   uint64_t header_sequence_ = 0;
   size_t newest_copy_ = 0;
+  bool would_lose_rows_ = false;
 
   std::mutex mutex_;                   // Never held over a call to the disk.
   Changes unwritten_;                  // With those that are being written.

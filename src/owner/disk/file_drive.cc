@@ -150,6 +150,12 @@ void FileDrive::announce(Result<DiskContents> contents) {
   if (is_stopping_) {
     return;
   }
+  if (index_.would_lose_rows()) {
+    process_->stop();
+    host_->on_disk_refused({contents.error().code, "the disk at " + options_.folder.string() +
+                                                       ": " + contents.error().message});
+    return;
+  }
   if (!contents) {
     spdlog::error("running without the disk at {}: {}", options_.folder.string(),
                   contents.error().message);

@@ -24,6 +24,8 @@ class DriveHost {
 
   virtual MutableByteSpan pool_bytes(Extent extent) = 0;
   virtual void on_disk_opened(std::optional<DiskContents> contents) = 0;
+  // In its place, if to run with these options would lose values. The files are as they were.
+  virtual void on_disk_refused(const Error& error) = 0;
   virtual void on_disk_done(std::span<const DiskCompletion> completions) = 0;
 };
 

@@ -2,10 +2,11 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 
-from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from harness import KIB, MIB, PATIENCE, Cluster, Node, metric, payload, put_eventually, wait_until
 from known_bugs import known_bug, promise
 from reboots import (
     Start,
@@ -41,6 +42,53 @@ def test_a_whole_fleet_is_shut_down_and_has_every_value_again(
     boot(fleet.masters + fleet.owners)
     fleet.tool("wait")
     assert contents(fleet.owners[1], VALUES | PINS) == VALUES | PINS
+
+
+def test_a_size_that_would_cut_values_off_is_refused(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    put_all(fleet)
+    shut_down(fleet.owners)
+    for owner in fleet.owners:
+        argv = [str(word) for word in owner.argv_with("--disk-size", "1MiB")]
+        before = {path: path.read_bytes() for path in owner.disk.iterdir()}
+        ended = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, check=False)
+        assert ended.returncode > 0
+        assert f"Keep --disk-size {64 * MIB}" in ended.stderr
+        assert all(path.read_bytes() == held for path, held in before.items())
+    boot(fleet.owners)
+    fleet.tool("wait")
+    assert contents(fleet.owners[1], VALUES | PINS) == VALUES | PINS
+
+
+def test_a_drained_disk_may_shrink(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", owners=3)
+    put_on_disks(fleet, (VALUES | PINS).items())
+    owner = max(fleet.owners, key=lambda one: metric(one, "disk_written_bytes_total"))
+    fleet.tool("drain", owner.name)
+    owner.terminate()
+    owner.restart(owner.argv_with("--disk-size", "1MiB"))
+    wait_until(owner.is_ready, "it has joined")
+    wait_until(lambda: metric(owner, 'disk_state{state="working"}'), "its disk works")
+    assert (owner.disk / "poolkv.values").stat().st_size == MIB
+
+
+@known_bug(354)
+def test_values_outlast_one_start_with_disks_that_cannot_be_opened(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    put_all(fleet)
+    shut_down(fleet.owners)
+    for owner in fleet.owners:
+        os.link(owner.disk / "poolkv.index", owner.disk / "link")
+    boot(fleet.owners)
+    wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they have joined")
+    assert all(metric(owner, 'disk_state{state="unusable"}') for owner in fleet.owners)
+    cut_power(fleet, fleet.owners)
+    for owner in fleet.owners:
+        (owner.disk / "link").unlink()
+    boot(fleet.owners)
+    fleet.tool("wait")
+    with promise():
+        assert contents(fleet.owners[1], PINS) == PINS
 
 
 @known_bug(352)

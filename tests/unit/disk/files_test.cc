@@ -46,9 +46,23 @@ TEST_F(FilesOfADisk, AreNotChangedByBeingOpened) {
   open_and_sync();
   write_page(0, 3000);
   const uint64_t bytes = std::exchange(options_.bytes, kMiB);
+  EXPECT_FALSE(open());
+  EXPECT_THAT(refusal_, HasSubstr("--disk-size " + std::to_string(bytes)));
+  options_.bytes = 3001 * kDiskPageBytes;
   EXPECT_TRUE(open());
+  EXPECT_EQ(fs::file_size(path_of(DiskFile::kValues)), bytes);
   options_.bytes = bytes;
   EXPECT_EQ(read(open_and_sync().rows.at(0)), DiskResult::kDone);
+}
+
+TEST_F(FilesOfADisk, ShrinkOnceNoValueIsInTheWay) {
+  open_and_sync();
+  write_page(0, 3000);
+  drive_->clear(DiskRowId{0});
+  ASSERT_EQ(sync(), DiskResult::kDone);
+  options_.bytes = kMiB;
+  open_and_sync();
+  EXPECT_EQ(fs::file_size(path_of(DiskFile::kValues)), kMiB);
 }
 
 TEST_F(FilesOfADisk, HaveOneUserAtATime) {

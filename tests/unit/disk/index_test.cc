@@ -132,6 +132,7 @@ TEST_F(IndexOnDisk, LeavesOutRowsThatAreDamagedMisplacedOrSenseless) {
 
 TEST_F(IndexOnDisk, NeverBringsBackARowThatARunHasLeftOut) {
   write_page(1, 3000);
+  std::filesystem::resize_file(path_of(DiskFile::kValues), 8 * kMiB);
   for (const uint64_t bytes : {8 * kMiB, 16 * kMiB}) {
     options_.bytes = bytes;
     EXPECT_THAT(rows_found(), ElementsAre(0));

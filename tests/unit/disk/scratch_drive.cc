@@ -92,6 +92,11 @@ MutableByteSpan ScratchDrive::pool_bytes(Extent extent) {
   return std::span(pool_).subspan(extent.offset, extent.size);
 }
 
+void ScratchDrive::on_disk_refused(const Error& error) {
+  refusal_ = error.message;
+  on_disk_opened(std::nullopt);
+}
+
 void ScratchDrive::on_disk_opened(std::optional<DiskContents> contents) {
   const std::lock_guard lock(mutex_);
   opened_.emplace(std::move(contents));

@@ -37,9 +37,11 @@ class ScratchDrive : public testing::Test, protected DriveHost {
   std::filesystem::path root_;
   DriveOptions options_;
   std::unique_ptr<FileDrive> drive_;
+  std::string refusal_;
 
  private:
   void on_disk_opened(std::optional<DiskContents> contents) override;
+  void on_disk_refused(const Error& error) override;
   void on_disk_done(std::span<const DiskCompletion> completions) override;
 
   Bytes pool_;
