@@ -9,3 +9,6 @@ Found by a tester, who shut a fleet down and started it with a smaller `--disk-s
 To run on without the disk would [lose the values too](bug-354-an-unread-disk-taken-for-empty.md). To keep the former size, the core would have to know it before it starts, and so wait for a disk that may hang.
 
 The test is `test_a_size_that_would_cut_values_off_is_refused`.
+
+Two unit tests changed with it, and had a second reader. `AreNotChangedByBeingOpened` now asks for more, and
+`NeverBringsBackARowThatARunHasLeftOut` reaches the same state by another way.

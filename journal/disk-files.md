@@ -61,7 +61,7 @@ Each figure is four restores of 64 MiB, as a share of that rate. All timings her
 | | 1 MiB | 0.98, 1.04 | 1.04, 1.06 | 1.05, 1.00 |
 
 **The three trials have only two runs each, and the chosen one was not timed again as it was committed.** Huge pages gain the most by themselves, a fifth to a half at 1 MiB, probably because a request is then one segment instead of 128.
-The depth gains about a seventh at 64 KiB. It should not matter at 1 MiB, where the window's bytes bind first, so the fall in that row is unexplained. Small blocks still miss the aim.
+The switches are in bbfa34f1. The depth gains about a seventh at 64 KiB. It should not matter at 1 MiB, where the window's bytes bind first, so the fall in that row is unexplained. Small blocks still miss the aim.
 In a profile at 64 KiB on a busy machine, sleeping and waking led, and the hash and the copy took 3% each. So neighbours are now joined wherever they stand in line. All rows have that, and its own gain was not measured on a quiet machine.
 
 From Python, as first built, restores of 16 MiB came at 1.03, 0.88 and 0.80 GB/s in blocks of 64 KiB, and at 1.75, 1.69 and 1.53 in blocks of 1 MiB.
