@@ -11,6 +11,9 @@
 
 #include "base/codec.h"
 
+#include <sys/mman.h>
+#include "owner/disk/trial.h"
+#include "base/checksum_kernels.h"
 namespace poolkv::owner {
 
 // Both ends are one program, so it needs no format.
@@ -211,6 +214,7 @@ Result<std::unique_ptr<DiskProcess>> DiskProcess::start(const std::filesystem::p
   if (!memory) {
     return memory.error();
   }
+  if (TRIAL("HUGE",0)) { std::ranges::fill(memory->mapping.bytes(), std::byte{}); POOLKV_CHECK(madvise(memory->mapping.at<void>(0), bytes, 25)==0); }
   std::unique_ptr<DiskProcess> process(new DiskProcess(std::move(memory->mapping)));
 
   std::vector<Fd> inherited;

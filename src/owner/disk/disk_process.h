@@ -14,7 +14,7 @@ namespace poolkv::owner {
 
 // The most that one call moves. A drive gains nothing from more, and this much stays in a core's
 // cache between the hash and the copy.
-inline constexpr uint32_t kDiskBufferBytes = 512 * kKiB;
+inline constexpr uint32_t kDiskBufferBytes = 2048 * kKiB;
 
 struct FileRange {
   uint64_t offset = 0;

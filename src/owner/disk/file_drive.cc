@@ -4,11 +4,14 @@
 
 #include "service/units.h"
 
+#include <sys/mman.h>
+#include "owner/disk/trial.h"
+#include "base/checksum_kernels.h"
 namespace poolkv::owner {
 namespace {
 
 // Each has one call under way. A drive needs that many to reach its rate with small values.
-constexpr size_t kReaders = 16;
+const size_t kReaders = TRIAL("READERS",16);
 // Few, since reads queue behind them inside the drive.
 constexpr size_t kWriters = 3;
 // The index is given room for a disk full of values of this size, and grows if they are smaller.
@@ -194,7 +197,7 @@ Result<> FileDrive::sync_files(DiskChannel& disk, const DiskLabel& label) {
 // The readers and the writers.
 
 void FileDrive::read_values(DiskChannel& disk) {
-  while (const std::optional<PieceBatch> batch = reads_.take(disk.buffer())) {
+  while (const std::optional<PieceBatch> batch = reads_.take(disk.buffer().first(TRIAL("BUF",512)*1024))) {
     const bool was_read = succeeded(disk.read(DiskFile::kValues, {batch->range}));
     if (was_read) {
       for (const auto& [value, piece, pages] : batch->parts) {
@@ -210,7 +213,7 @@ void FileDrive::read_values(DiskChannel& disk) {
 }
 
 void FileDrive::write_values(DiskChannel& disk) {
-  while (const std::optional<PieceBatch> batch = writes_.take(disk.buffer())) {
+  while (const std::optional<PieceBatch> batch = writes_.take(disk.buffer().first(512*1024))) {
     for (const auto& [value, piece, pages] : batch->parts) {
       value->copy_from_pool(piece, pages);
     }

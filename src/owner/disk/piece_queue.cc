@@ -1,5 +1,6 @@
 #include "owner/disk/piece_queue.h"
 
+#include "owner/disk/trial.h"
 namespace poolkv::owner {
 
 static_assert(kPiecePages * kDiskPageBytes <= kDiskBufferBytes);
@@ -39,7 +40,7 @@ std::optional<PieceBatch> PieceQueue::take(MutableByteSpan buffer) {
 PieceQueue::ByOffset::iterator PieceQueue::first_of_batch(size_t most_bytes) {
   const FileRange oldest = line_.front().range;
   auto first = by_offset_.lower_bound(oldest.offset);
-  for (; first != by_offset_.begin(); --first) {
+  for (; !TRIAL("FIFO",0) && first != by_offset_.begin(); --first) {
     const FileRange before = std::prev(first)->second->range;
     if (before.end() != first->first || oldest.end() - before.offset > most_bytes) {
       break;
@@ -56,6 +57,7 @@ PieceBatch PieceQueue::take_neighbours(MutableByteSpan buffer) {
     if (range.offset != batch.range.end() || batch.range.size + range.size > buffer.size()) {
       break;
     }
+    if (TRIAL("FIFO",0) && !batch.parts.empty() && next->second != line_.begin()) break;
     part.pages = buffer.subspan(batch.range.size, range.size);
     batch.range.size += range.size;
     batch.parts.push_back(std::move(part));

@@ -9,6 +9,9 @@
 
 #include "base/checksum.h"
 
+#include <sys/mman.h>
+#include "owner/disk/trial.h"
+#include "base/checksum_kernels.h"
 namespace poolkv::owner {
 namespace {
 
@@ -64,6 +67,7 @@ bool ValueIo::copy_unless_failed(ByteSpan from, std::byte* to) {
   if (has_failed_) {
     return false;
   }
+  if (TRIAL("NT",0) && to >= in_pool_.data() && to < in_pool_.data()+in_pool_.size()) best_checksum_kernel()->copy(from,to,0); else
   copy_bytes(from, to);
   return true;
 }

@@ -2,6 +2,9 @@
 
 #include "base/sabotage.h"
 
+#include <sys/mman.h>
+#include "owner/disk/trial.h"
+#include "base/checksum_kernels.h"
 namespace poolkv::owner {
 
 bool Loader::is_source_of(WriteId value) const {
@@ -32,6 +35,7 @@ void Loader::load(WriteId value, Incarnation asker, Purpose purpose, Done done) 
 }
 
 void Loader::poll() {
+  static bool once = (window_ = DiskWindow({TRIAL("OPS",64), TRIAL("MIBS",32) * kMiB}, context_.identity.pool_bytes), true); (void)once;
   while (!line_.empty() && window_.has_room()) {
     const uint64_t ticket = line_.take_next();
     const Load& load = loads_.at(ticket);
