@@ -5,7 +5,7 @@
 [The second checker](independent-check.md) was run again, by one who wrote none of the disk tier, the tags or the new leases. **No answer was wrong, and no value was lost within what R covers. Floods still cost leases.**
 
 All 42 scenarios ran with disks and with keys from `chain_keys` and `tagged_keys`, a third of them also with keepers. The 38 that need neither disks nor keepers also ran plain. Most pools with disks had 64 MiB, and a
-killed machine came back with its own disk, an old copy or none. The disks were four times as large, and in memory in all runs but two. Six scenarios are new: orderly reboots of everything with R = 1 and 2, blackouts,
+killed machine came back with its own disk, an old copy or none. The disks were four times as large, and in memory in all runs but four. Six scenarios are new: orderly reboots of everything with R = 1 and 2, blackouts,
 crashes of all owners, and handovers beside cuts with three and five masters.
 
 | Code | Seeds | Runs that held | Operations | Faults |
@@ -14,7 +14,7 @@ crashes of all owners, and handovers beside cuts with three and five masters.
 | ac0c9ff3 to 05f88d7d, after the fix of bug 325: about half of them | 200204, and 200301 to 200512 | 42 of 46 | 4,332,009 | 468 |
 
 Most had 25 s of faults. The counts are of the runs that held, which had over 500,000 hits from disk. Of the other eight, five lost leases in a flood, and one was [bug 325](bug-325-a-fenced-owner-follows-hints.md).
-In two, the checker's operator gave `poolkv recover` without `--data-dir`. Those seeds passed once it followed the guide.
+In two, the checker's operator gave `poolkv recover` without `--data-dir`. Those seeds passed once it followed the guide. Five more runs with disks, from seed 200601, held at 47da009a.
 
 **What it cannot show.** With disks, an owner's bytes can only be bounded, since the status does not say what is in both tiers. Its copies are counted exactly. A kill loses no unsynced write. These runs had no named
 namespaces, clears or quotas, which only the simulator covered.
