@@ -9,3 +9,4 @@ Both were `get_many_into`, and each came 3.2 s after a `contains_many` of its ke
 expects it to serve nothing, and the checker cannot see whose bytes a read gave.
 
 **The fix.** An owner uses a hint only under its own serving lease. Without one it asks the masters, as for any other read. `DirectReads.AnOwnerWithoutAServingLeaseFollowsNoHint` fails without that.
+`AHintIsDeclinedWithoutAServingLease` now cuts off only the holders, and requires that the hint was followed. A second reader found it as strict.

@@ -158,4 +158,10 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   std::jthread scrubber_thread_;
 };
 
+template <class Event>
+void Daemon::tell(Event event) {
+  const std::lock_guard lock(mutex_);
+  event(Clock::now());
+}
+
 }  // namespace poolkv::owner

@@ -1,0 +1,112 @@
+// How an owner ends: by a drain or a shutdown, or for a restart that keeps its pool.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "owner/daemon/daemon.h"
+#include "service/units.h"
+
+namespace poolkv::owner {
+
+void Daemon::on_stop_signal(Duration delay) {
+  const bool is_second = std::exchange(has_had_stop_signal_, true);
+  if (is_second && restart_from_) {
+    exit_and_keep_pool();
+  } else if (is_second) {
+    size_t last_copies = 0;
+    tell([&](Time) { last_copies = core_.graceful_stop().last_copies(); });
+    spdlog::warn("stopping at once, with what may be the last copies of {} values", last_copies);
+    loop_.stop();
+  } else if (delay > 0s && !leave_by_) {
+    restart_from_ = restart_from_.value_or(Clock::now() + delay);
+  } else if (!leave_by_) {
+    begin_drain();
+  }
+}
+
+void Daemon::on_restart_signal() {
+  if (!leave_by_) {
+    restart_from_ = Clock::now();
+  }
+}
+
+void Daemon::stop_when_ready_for_restart() {
+  if (is_pool_kept_ && Clock::now() < *restart_from_) {
+    return;
+  }
+  tend_pool();
+  bool may_stop = false;
+  tell([&](Time now) {
+    has_announced_restart_ =
+        is_pool_kept_ && (has_announced_restart_ || core_.announce_restart(now));
+    may_stop = has_announced_restart_ && core_.may_stop_for_restart(now);
+  });
+  if (may_stop) {
+    exit_and_keep_pool();
+  }
+  if (!has_announced_restart_) {
+    spdlog::warn("a restart cannot keep this pool, since {}",
+                 is_pool_kept_ ? "`poolkv upgrade finish` is still to come, or this owner has not "
+                                 "joined or is being drained"
+                               : "no keeper holds it");
+    begin_drain();
+  }
+}
+
+// It ends as if it were killed, so that a successor finds the pool in only one kind of state.
+void Daemon::exit_and_keep_pool() {
+  spdlog::info("stopping for a restart: the keeper has the pool");
+  const std::lock_guard lock(mutex_);
+  parts_.kept->void_index();
+  _exit(0);
+}
+
+void Daemon::begin_drain() {
+  restart_from_.reset();
+  leave_by_ = Clock::now() + drain_timeout_;
+  bool is_shutting_down = false;
+  tell([&](Time) {
+    core_.leave();
+    is_shutting_down = core_.fleet().is_shutting_down();
+  });
+  spdlog::info(
+      "{} away for {}, and last copies for as long as it takes; a second signal stops "
+      "at once",
+      is_shutting_down ? "writing values to the disk, moving pins" : "moving values",
+      service::format_duration(drain_timeout_));
+}
+
+void Daemon::stop_when_drained() {
+  std::unique_lock lock(mutex_);
+  const Time now = Clock::now();
+  const bool goes = core_.try_to_go(now >= *leave_by_, now);
+  const bool is_drained = core_.graceful_stop().is_drained();
+  const bool complains = !goes && now > *leave_by_ + 1s && complaints_.due(now);
+  const size_t last_copies = complains ? core_.graceful_stop().last_copies() : 0;
+  const bool has_unreclaimed = is_pool_kept_ && core_.unreclaimed() > 0;
+  const bool is_shutting_down = core_.fleet().is_shutting_down();
+  lock.unlock();
+  if (complains) {
+    spdlog::warn(
+        "staying beyond the --drain-timeout, since {} values have no other holder that is known to "
+        "stay with a good copy. To move them, the masters must be in reach, and a live owner must "
+        "have room. To "
+        "give them up, as when the whole fleet is shut down, send a second signal: `systemctl kill "
+        "poolkv-owner`, or `kubectl delete pod NAME --now`",
+        last_copies);
+  }
+  if (!goes) {
+    return;
+  }
+  if (is_shutting_down) {
+    spdlog::info("stopping: the disk has what is left, for the next start");
+  } else if (has_unreclaimed) {
+    exit_and_keep_pool();
+  } else if (is_drained) {
+    spdlog::info("stopping: nothing is left to move");
+  } else {
+    spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
+  }
+  loop_.stop();
+}
+
+}  // namespace poolkv::owner
