@@ -56,7 +56,8 @@ Simulation::Simulation(uint64_t seed, bool verbose, const Kind& kind)
           [this](Incarnation run) {
             const Keeper& keeper =
                 std::ranges::find(owners_, oracle_.identity_of(run).name, &Process::name)->keeper();
-            return keeper.is_pool_of(run) ? keeper.pool_id() : protocol::PoolId{};
+            return !cluster_.has_disks || keeper.is_pool_of(run) ? keeper.pool_id()
+                                                                 : protocol::PoolId{};
           }) {
   world_.verbose = verbose;
   cluster_.keeps_pools = kind.keeps_pools;
