@@ -23,6 +23,10 @@ enum class Safeguard {
   kKeepFormerHolders,  // A former holder is told of the value's end, whatever it has given up.
   kCompareHoldings,    // A saved copy gets its grant back only if the leader's sums bear it out,
   kAwaitInDoubt,       // and its revocation is awaited even while the new leader doubts the key.
+  // Leases that are paused, kept or shortened.
+  kRevokeToPaused,   // An owner whose lease has paused is still sent every revocation.
+  kAwaitKeptLeases,  // A renewal ends no wait for an earlier lease that its owner keeps.
+  kShortenUnsure,    // An unsure leader renews only as far as its last sure moment allowed.
   // Lanes.
   kSpareNamedStripes,        // A link thread reads no stripe that the writer has named.
   kEmptyLanesFirst,          // The writer enters every grant before it changes a stripe.

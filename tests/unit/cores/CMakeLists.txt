@@ -49,6 +49,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests Audits.OnlyEnded* AuditsInDoubt.*)
   list(APPEND safeguards spare-named-stripes read-notices-first time-posted-revocations)
   list(APPEND tests LanesTest.ANamedStripe* LanesTest.NoRenewalPasses* LanesTest.ARevocationOutwaits*)
+  list(APPEND safeguards revoke-to-paused await-kept-leases shorten-unsure)
+  list(APPEND tests LanesTest.ALateRenewal* LanesTest.ANewLeaderSettles* LanesTest.ALeaderThatIsUnsure*)
   list(APPEND safeguards clear-ended-rows outlast-old-index outlast-old-transfers
                          keep-old-reservations)
   list(APPEND tests InheritanceTest.AnEndedValue* InheritanceTest.*OldIndex*

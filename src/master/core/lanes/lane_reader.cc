@@ -311,7 +311,9 @@ bool LaneReader::renew(const Visit& visit, Client& client, const ShardRequest& r
   lane.errands.in_order.emplace_back(
       Extended{request.owner, request.epoch, lane.latest, renew.fill, *renew.keeps_earlier_lease});
   protocol::Renewed renewed = answer_to(renew, lane.view.renewal, admitted_saves);
-  renewed.sent -= with_drift(unsure_for);
+  if (enforced(Safeguard::kShortenUnsure)) {
+    renewed.sent -= with_drift(unsure_for);
+  }
   renewed.is_crowded = is_crowded_;
   client.queue.send(ShardReply{request.shard, request.epoch, renewed});
   return unsure_for == 0s;

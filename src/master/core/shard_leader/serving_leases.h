@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/sabotage.h"
 #include "master/core/by_owner.h"
 #include "master/core/lanes/notices.h"
 
@@ -52,6 +53,9 @@ class ServingLeases {
   // True if the owner now owes a confirmation. That will clear the key that awaits it, if any.
   bool revoke(Incarnation owner, const auto& revocation, const std::optional<Digest>& awaited_by,
               Urgency urgency) {
+    if (!enforced(Safeguard::kRevokeToPaused) && !is_open(owner)) {
+      return false;
+    }
     send(owner, revocation, urgency);
     return add_debt(owner, awaited_by);
   }

@@ -121,7 +121,8 @@ void ShardLeader::on_done_in_lane(const Extended& extended) {
   if (leases_.has_epoch(extended.owner, extended.epoch)) {
     leases_.on_extended_in_lane(extended.owner, extended.at);
     leases_.note_fill(extended.owner, extended.fill);
-    if (revocations_.is_in_doubt() && !extended.keeps_earlier_lease) {
+    if (revocations_.is_in_doubt() &&
+        (!extended.keeps_earlier_lease || !enforced(Safeguard::kAwaitKeptLeases))) {
       revocations_.on_renewed(extended.owner);
     }
   }
@@ -148,7 +149,7 @@ void ShardLeader::renew(const Route& route, const ShardRequest& request,
     }
   }
   leases_.note_fill(owner, renew.fill);
-  if (!*renew.keeps_earlier_lease) {
+  if (!*renew.keeps_earlier_lease || !enforced(Safeguard::kAwaitKeptLeases)) {
     revocations_.on_renewed(owner);
   }
   clear_debts(now);
