@@ -3,7 +3,7 @@
 namespace poolkv::fuzz {
 namespace {
 
-constexpr LinkId kOperatorLink{100};
+constexpr LinkId kOperatorLink{BusyFleet::kFirstFreeLink};
 // It waits for no answer, so that the next hostile message finds its calls under way.
 constexpr WorkerId kHasty{2};
 constexpr uint32_t kBlockBytes = 640 * kKiB;

@@ -10,6 +10,8 @@ namespace poolkv::fuzz {
 class BusyFleet : public Rig {
  public:
   static constexpr size_t kHosts = 3;
+  // Each restart takes a new link below this one, which is the honest operator's.
+  static constexpr uint32_t kFirstFreeLink = 1'000'000;
 
   explicit BusyFleet(Input& input);
 

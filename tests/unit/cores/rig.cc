@@ -325,6 +325,10 @@ void Rig::start(size_t host, const Remnants& remnants) {
   owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, kNewestFormat, now_);
 }
 
+LinkId Rig::link_of(size_t host) const {
+  return nodes_.at(host)->link;
+}
+
 void Rig::restart(size_t host) {
   POOLKV_CHECK(tables_.at(host).empty());
   restart(host, {});

@@ -43,6 +43,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   master::Frontend& frontend() { return master_.frontend(0); }
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
   owner::Owner& owner(size_t host);  // Its first run's link to the master is LinkId{host + 1}.
+  LinkId link_of(size_t host) const;
   transfer::Transport& transport(size_t host);
   MemoryDrive& drive(size_t host) { return drives_.at(host); }
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
