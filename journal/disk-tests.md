@@ -25,7 +25,7 @@ Every switch of the tier, and of its restarts, fails some seed. What first looke
 - **A loss with an intact row on a disk.** The row had been cleared, the power cut undid that, and a newer row with the same pages hid it. The owner had given that copy up before.
 - **A drain that never ends.** It ends after 60 s. Its only target shared a machine with a holder that had shut down, and so had to wait for that one's repair.
 - **A roll call that never ends**, in two seeds that had been founded anew and had then swapped in old disks. An owner resumes its disk's fleet until another one's root has a leader. The nemesis now gives
-  a former fleet's disk to one owner at most. It is [still possible](#open).
+  a former fleet's disk to one owner at most. The stall itself was [fixed later](#a-former-fleets-disk-at-a-roll-call).
 
 ## On real processes
 
@@ -40,9 +40,16 @@ Three first demands were wrong, and were changed:
 - **That `if_absent` replaces a value only between a fault and the next full repair.** A save may be the first to read a bad copy, long after. It is now excused for that key alone, if a harmed owner has reported that copy.
 - **That a storm heals with no order.** One put an old disk back after two masters of three had restarted, and its owners rightly waited for `poolkv reclaim-disks`. Storms now give that order, and the other scenarios still do not.
 
+## A former fleet's disk at a roll call
+
+Seed 7 of `--disks --kept-pools` stalled for good, at 4de9d1d9. After a new founding, both owners joined the new fleet and left their disks as they were. Then every machine restarted.
+Each owner resumed its disk's fleet, and waited for the new root to have a leader. The masters did not count owners of another fleet, and so elected none. Seed 5025 of `--disks --zones` had shown the same stall.
+
+A master now counts a member that names another fleet, if it has not heard from that fleet in this run. It knows as little as one with an empty disk, which always counted.
+The price, read and not run: a former fleet's backups can pass a roll call too, if most owners restart before them. Those then join it and give up their kept pools. Their disks are left as they are.
+
 ## Open
 
-`--disks --zones` fails 4 of the 120 seeds from 5000, at f7447c9a. None gives a wrong answer, and CI does not run that pair.
+`--disks --zones` failed 4 of the 120 seeds from 5000, at f7447c9a. One was the stall above. None gives a wrong answer, and CI does not run that pair.
 
 - **5027, 5033 and 5042: copies still share a zone**, 40 s after the other came back to an idle fleet. Read, and not proved: spreading spares a pool that is fuller than the holder's, and knows nothing of room on its disk.
-- **5025: the roll call of a new founding never ends.** The only owner that had registered did so while its disk was unusable. Most masters then restarted, and that disk still had the former fleet's label.

@@ -69,7 +69,7 @@ void Nemesis::swap_drive(OwnerProcess& owner) {
   if (is_only_the_label) {
     image.damage_label();
   }
-  // The owners of a former fleet's disks answer no roll call, which needs most of them.
+  // One owner at most gets a former fleet's disk. See journal/changed-tests.md.
   if (image.label.fleet != cluster_.oracle.fleet() &&
       (&owner != cluster_.owners.front() || cluster_.owners.size() < 3)) {
     image = {};

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "master/core/membership/owner_links.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -206,6 +207,18 @@ TEST(FleetSelector, AMasterServesNoOwnerOfAnotherFleet) {
   const protocol::MasterStatus status = rig.master().status(rig.now());
   EXPECT_NE(status.owners.at(0).report.puts, 77);
   EXPECT_EQ(status.strays, (std::vector<protocol::StrayOwner>{{"0", true}}));
+}
+
+TEST(FleetSelector, AnHeirOfAnotherFleetAnswersARollCallUntilItHearsFromThatFleet) {
+  master::Outbox outbox;
+  master::OwnerLinks owners(outbox);
+  const std::vector<protocol::Member> members{{.identity = {"0"}}};
+  owners.on_check_in(LinkId{1}, "0", {.fleet = kTheirs}, kStart);
+  EXPECT_EQ(owners.attendance_of(members).present, 0);  // The master does not know its own yet.
+  owners.change_fleet(of(kOurs));
+  EXPECT_EQ(owners.attendance_of(members).present, 1);
+  owners.on_check_in(LinkId{1}, "0", {.fleet = kTheirs, .known_version = LogIndex{1}}, kStart);
+  EXPECT_EQ(owners.attendance_of(members).present, 0);
 }
 
 }  // namespace
