@@ -25,6 +25,7 @@ void scribble_on_leases(Input& input, std::vector<SlotId>& hits) {
 void run(Input& input) {
   constexpr WorkerId kHostile{99};
   BusyFleet fleet(input);
+  bool has_cleared = false;
   while (!input.done()) {
     const size_t host = fleet.any_host();
     if (const uint8_t choice = input.byte(); choice == 255) {
@@ -34,6 +35,7 @@ void run(Input& input) {
     } else if (const auto request =
                    owner::parse_request(input.message<protocol::WorkerRequest>(), kNewestFormat)) {
       fleet.owner(host).on_request(kHostile, *request, fleet.now());
+      has_cleared |= std::holds_alternative<protocol::Clear>(*request);
     }
     fleet.go_on();
   }
@@ -42,6 +44,9 @@ void run(Input& input) {
     fleet.owner(host).on_worker_gone(kHostile, fleet.now());
   }
   fleet.heal();
+  if (has_cleared) {
+    fleet.pass(1s);  // A clear that is still under way may rightly end the next value.
+  }
   POOLKV_CHECK(fleet.put_and_get() || fleet.is_full_of_pins());
 }
 
