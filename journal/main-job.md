@@ -2,42 +2,44 @@
 
 ## Where it stands
 
-The figures are those of [the trials that fa5201e6 came from](waiting-for-cores.md), **one run each**, or are marked † and are [from 7286f35c](#at-7286f35c).
-Three in a row are for `chat`, `agents-fast` and `conversations-fast`.
+These are three rounds at 4a84f59d, with default settings, on a VM with 32 AMD EPYC cores and loopback. [The results](../docs/results.md) have the same runs in milliseconds, beside all three peers.
+No answer was wrong. Semicolons divide `chat`, `agents-fast` and `conversations-fast`. Figures marked † are [from 1247d19c](all-peers.md).
 
-| Aim | Result | |
+| Aim | Every run | |
 |---|---|---|
-| A restore's p99 is at most 0.4 of the best peer's, or 0.5 on the conversations | 0.39, 0.44†, 0.74 of memcached's | at the line on `chat`; otherwise **missed** |
-| The same at 70% of the knee | [at debe0950](#its-aims) 0.45, 0.20, 0.42 | **missed** on `chat`, and not run since |
-| Hits are 0.97 of an ideal LRU's, and 1.15 on the conversations | 0.997, 1.006, 1.154; the last is 1.115 to 1.170 over all trials | met; at the line on the conversations |
-| 1.25 times memcached's bytes for a core-second, or 1.0 on the conversations | 0.80, 0.80†, 0.60 | **missed** |
-| A save takes half the baseline's time | p50 0.67, 0.61, 0.93†; p99 0.61, 0.58, 0.99† | **missed** |
-| A cold 256 KiB takes 3.5 times a bare copy | 3.96 | **missed** |
-| And 2.5 times after a `match` | 2.37 | met |
-| 32 MiB take 1.2 times | 1.36, or 1.03 after a `match` | **missed** without the `match` |
-| A p99 of 1 ms up to 1 MiB at a host's full rate, and all this from Python | 1.6 and 2.2 ms†; from Python 1.9 and 3.4† | **missed** |
-| A prefix of 9 GB, `fanout`, `local` and `under_faults.py` | [as before](#the-aims)† | met, and not run since |
-| `flood` is no worse than at 4dea12d | p99 of a put 209 ms against 786, and of a restore 13.7 against 40.8; hits 0.973 of calm's against 0.972 | met |
+| A restore's p99 is at most 0.4 of the best peer's | 0.35, 0.42, 0.39; 0.38, 0.39, 0.41 | **missed in one run** of each |
+| The same on `agents` | 0.50, 0.49, 0.46† | **missed** |
+| And 0.5 on the conversations | 0.67, 0.65, 0.69. On `conversations` 0.41, 0.44, 0.43†. | **missed** at the higher load |
+| The same at 70% of the knee | 0.37, 0.33, 0.41† and now 0.35; 0.22, 0.21, 0.18†; 0.49, 0.42, 0.42† and now 0.34 | met, but for one run |
+| Hits are 0.97 of an ideal LRU's, and 1.15 on the conversations | 0.997, 0.998, 0.999; 1.003, 1.002, 1.014; 1.181, 1.161, 1.166 | met |
+| The same with the conversations' blocks of 1 MiB | 1.035, 1.068, 1.022†. At the knee 1.135, in one run. | **missed** |
+| 1.25 times memcached's bytes for a core-second, or 1.0 on the conversations | 0.90, 0.88, 0.90; 0.86, 0.86, 0.88; 0.71, 0.69, 0.66 | **missed** |
+| A save takes half the time of [the baseline](honest-benchmarks.md#beside-all-three-peers), which ran on another VM | By medians, p50 0.76; 0.43; 0.72, and p99 0.84; 0.63; 0.83 | **missed**, but for the agents' p50 |
+| A cold 256 KiB takes 3.5 times a bare copy | 3.98, 4.45, 4.00 | **missed** |
+| And 2.5 times after a `match` | 2.31, 2.501, 2.37 | missed by a hair in one run |
+| 32 MiB take 1.2 times | 1.42, 1.49, 1.48, **up** from 1.36 at 98d45097, though in 3.2 ms and not 3.35 | **missed** |
+| A p99 of 1 ms up to 1 MiB, at a host's full rate | 1.75, 2.01, 1.98 ms | **missed** |
+| The same from Python | A cold 256 KiB 535, 552, 496 µs, or 376, 397, 373 after a `match`. 32 MiB 5.2, 5.4, 5.4 ms. The p99 at the full rate 3.2, 3.0, 3.0 ms. | **missed** |
+| A prefix of 9 GB comes at 80% of the bare rate, and evicts nothing | 24.2, 23.4, 24.9 GB/s, and bare TCP on 16 streams 20.9, 24.4, 24.9. No eviction. | met |
+| `local` is no worse | p99 16.4, 17.3, 18.0 µs with trusted memory, and the baseline's 18.6 to 22.5 | met |
+| `fanout` is no worse | 68, 81, 73 ms on 8 hosts and 81, 95, 94 on 32. The baseline took 382 and 180, and 7286f35c 67 and 78. | met |
+| `under_faults.py` is no worse | With an owner stopped, the p99 was **4.93**, 0.90 and 0.98 times calm's | **missed in one run**; no other fault was run |
+| `flood` is no worse than at 4dea12d | In one run at f0997831, the p99 of a put was 209 ms against 786, and of a restore 13.7 against 40.8 | met then, and **not run since** |
 
-`flood` and these two cases had one run each at f0997831, on another VM. Their p99 is 0.48 and 0.44 of memcached's, so `agents` **misses**. So do the conversations' hits, and both cases' bytes for a core.
+The VM's host took at most 0.06 cores during poolkv's replays with copies. From the three minutes that ended with the bad run of a stopped owner it took 97 core-seconds, and from the other two such turns 25 and 13.
+That is the likely cause, but it was not shown.
 
-| Case | Store | Restore p50 / p99, ms | Save p50 / p99, ms | Hits, of an ideal LRU's | GB a core-second |
-|---|---|---|---|---|---|
-| `agents` | poolkv | 3.5 / 10.1 | 10.6 / 100 | 1.020 | 0.391 |
-| | memcached | 4.3 / 21.0 | 2.6 / 31.8 | 0.916 | 0.707 |
-| `conversations` | poolkv | 1.3 / 10.8 | 19.5 / 95.2 | 1.056 | 0.139 |
-| | memcached | 2.1 / 24.8 | 8.6 / 74.7 | 0.979 | 0.205 |
+Restores of **views** on `chat` had a p99 of 6.8, 8.2 and 6.0 ms, with 2 s stolen from the second. [On another VM](baseline.md) that was 9.7 to 10.3 at cd62defb, and 8.0 to 9.0 at d9e41ea.
+Their hits are 0.992 of an ideal LRU's, down from 0.995, probably for [the larger headroom](critical-path.md#views).
 
-| Miss | The bottleneck | Tried in vain |
+| Miss | The bottleneck | Designs tried |
 |---|---|---|
-| A restore's p99 | Each step waits for a core, though most are idle. On the conversations, the tail spends 2.8 ms before any byte moves, where the aim is 3.8 in all. | [Priorities, divided cores, more and fewer streams, more patience](waiting-for-cores.md); [one leader](one-leader.md) |
-| Bytes for a core | There is no peak. The conversations take 10 cores, and memcached 6.1: the second copies 3.4, of which 0.8 is copying and checking; the masters 2.0; the owners' main threads 1.5. The workers take as much as memcached's. | [jemalloc, huge pages, fewer threads, probes and wake-ups](waiting-for-cores.md#first-trials), each within the drift. One leader [gains up to a third](#with-one-leader), but is unsteady in floods. |
-| Saves | The masters' rounds, which are 8 ms apart when every shard has an entry. In a full pool a save may also wait for a round of evictions. | [Closer rounds](saves.md) take the p50 from 16 to 10 ms, for half as much again of the masters' time. |
-| Cold blocks | The lookup's wake-ups | [Polling](wake-ups.md#polling-only-while-an-answer-is-due) |
+| A restore's p99 | A slow restore spends nearly half its time waiting for cores, in a dozen places, though most are idle. On the conversations 1.8 ms of 4.4 pass before the worker has its links. | [Reads that pass saves, shared links, copying ahead and more](critical-path.md) gain 3% together. [Priorities, divided cores and other numbers of streams](waiting-for-cores.md); [one leader](one-leader.md). |
+| Bytes for a core | Of 8.9 cores on the conversations, second copies take 2.8 and the masters 2.6. memcached takes 6.1 in all. | [A run of blocks as one thing](runs.md) gains about 4% there. One leader [gains up to a third](#with-one-leader), but is unsteady in floods. |
+| Saves | [The second copy, the commit, and in the tail the credit](runs.md#where-a-saves-time-goes) | [Closer rounds](saves.md) cost the masters' time, and [more credit](runs.md#what-was-not) costs saved values in a burst. |
+| Cold blocks, and the full rate | Five wake-ups in a row, with code that runs cold | [Polling](wake-ups.md#polling-only-while-an-answer-is-due), and [hints](direct-restores.md), which need a `match` |
 
-On 32 cores the masters take 20 to 23% of all the time, not the 35% of a profile on four. Nearly idle they take 0.17 cores, on a busy machine. So it is entries that cost, and not heartbeats.
-
-**Why saves have become slower since 58c6b336.** A put now [holds its credit until it is decided](credit.md). With twice the credit, the conversations' saves had a p99 of 51 ms in one run, against 63 to 74 in the thirteen before it.
+**Why saves became slower after 58c6b336.** A put now [holds its credit until it is decided](credit.md). With twice the credit, the conversations' saves had a p99 of 51 ms in one run, against 63 to 74 in the thirteen before it.
 That run also had its first log segment written ahead. The credit stays, since a larger one loses saved values in a burst. The 7 to 9% in the restores' p99 is within the drift of equal runs, 5.6 to 6.2 ms, and no cause was found.
 
 ## At 7286f35c
