@@ -45,8 +45,8 @@ Three first demands were wrong, and were changed:
 Seed 7 of `--disks --kept-pools` stalled for good, at 4de9d1d9. After a new founding, both owners joined the new fleet and left their disks as they were. Then every machine restarted.
 Each owner resumed its disk's fleet, and waited for the new root to have a leader. The masters did not count owners of another fleet, and so elected none. Seed 5025 of `--disks --zones` had shown the same stall.
 
-A master now counts a member that names another fleet, if it has not heard from that fleet in this run. It knows as little as one with an empty disk, which always counted.
-The price, read and not run: a former fleet's backups can pass a roll call too, if most owners restart before them. Those then join it and give up their kept pools. Their disks are left as they are.
+A master now counts a member that knows another fleet only by its disk. That one is like an owner with no disk, which always counted, and it leaves the disk alone when it joins.
+Our first fix (21bb4f94) also counted heirs with a kept pool. A former fleet's backups could then have been elected, and those pools lost, which is worse than a stall.
 
 ## Open
 

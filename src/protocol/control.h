@@ -29,6 +29,8 @@ struct CheckIn {
   bool suspects_disk = false;  // The owner takes nothing from this master, which may be a backup.
   bool is_orphaned = false;    // Unused. Only release 0.1 sets it.
   Time sent;                   // By the owner's clock.
+  // Only its disk has told it of that fleet. To join another would cost it nothing.
+  HintSince<Format::k11, bool> is_unattached;
 };
 
 // How one voter's log compares with what an owner has seen of the group.

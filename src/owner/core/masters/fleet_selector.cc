@@ -74,6 +74,7 @@ protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   }
   check_in.heard = disks_heard(link, now);
   check_in.sent = now;
+  check_in.is_unattached = own_.version == LogIndex{} && !has_kept_pool_;
   return check_in;
 }
 

@@ -39,6 +39,8 @@ class FleetSelector {
   bool choose(Time now);
   // An heir is of its predecessor's fleet, like an owner that was only paused. False if it is not.
   bool resume(protocol::FleetId fleet);
+  // It has a kept pool of that fleet, which it would give up to join another.
+  void note_kept_pool() { has_kept_pool_ = true; }
   bool has_chosen() const { return own_.fleet != protocol::FleetId{}; }
   protocol::FleetId fleet() const { return own_.fleet; }
   // The latest that any master of the fleet has told.
@@ -82,6 +84,7 @@ class FleetSelector {
   protocol::CheckInReply own_;
   std::map<LinkId, Link> links_;
   Time root_heard_;
+  bool has_kept_pool_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -14,6 +14,9 @@ using protocol::OwnerState;
 Fleet::Fleet(Context& context, MasterLinks& links)
     : context_(context), links_(links), pool_{context.table.id()} {
   inherit(pool_, context.table.fleet(), context.table.observed_commits());
+  if (has_inherited_) {
+    links.fleet_selector().note_kept_pool();
+  }
   if (!context.table.keeps() && context.drive != nullptr) {
     pool_ = protocol::PoolId{context.identity.nonce | 1};
   }
