@@ -23,8 +23,8 @@ DIGEST = "0123456789abcdef" * 2
 class Adapter:
     """LMCache's adapter, made by its factory, with calls that wait."""
 
-    def __init__(self, socket, **settings):
-        spec = json.dumps(documented_config("lmcache", socket, **settings))
+    def __init__(self, socket, beside=(), **settings):
+        spec = json.dumps(documented_config("lmcache", socket, **settings) | dict(beside))
         (config,) = parse_args_to_l2_adapters_config(argparse.Namespace(l2_adapter=[spec])).adapters
         self.real = create_l2_adapter(config)
 
@@ -112,6 +112,17 @@ def test_keys_that_do_not_name_the_weights_are_refused(cluster, adapter, caplog,
     assert serving.look_up(keys) == serving.load(keys, chunks) == [False]
     assert not serving.store(keys, chunks)
     assert "Give vLLM the NamedLMCacheConnector" in caplog.text
+
+
+def test_only_adapters_with_one_encoding_share_chunks(cluster, adapter, key):
+    def encoding(kind, **more):
+        beside = {"serde": {"type": "fp8", "fp8_dtype": kind}} if kind else {}
+        return adapter(cluster.owners[0].socket, beside=beside | more, **PATIENT)
+
+    keys = chunk_keys(1, key)
+    assert encoding("float8_e4m3fn").store(keys, torch.randn(1, 1024))
+    assert encoding("float8_e5m2").look_up(keys) == encoding(None).look_up(keys) == [False]
+    assert encoding("float8_e4m3fn", shared=True).look_up(keys) == [True]
 
 
 def test_the_largest_chunks(start_cluster, adapter):

@@ -109,7 +109,7 @@ def test_a_pause_that_keeps_requests_can_clear_the_cache_during_a_load(start):
 def test_an_image_that_the_old_weights_encoded_stays_out_of_the_pool(start):
     image = {"mm_features": [MultiModalFeatureSpec(None, "image", "cat", PlaceholderRange(9, 40))]}
     engine = start(0)
-    engine.scheduler.encoder_cache_manager.cached["cat"] = set()
+    engine.scheduler.encoder_cache_manager.cached["absent:cat"] = {"a running request"}
     with mock.patch("vllm.v1.request.Request.has_encoder_inputs", False):
         updated(engine).run(TOKENS, **image)
         assert updated(start(3)).run(TOKENS, **image) == 0

@@ -8,36 +8,31 @@ from __future__ import annotations
 
 from importlib import import_module
 
-from packaging.specifiers import SpecifierSet
-from packaging.version import InvalidVersion, Version
-
-# Widen one only after `make test-integrations` has passed on the new version.
-# docs/using/engines.md lists them too.
-# LMCache and SGLang bring new features with the third number, and vLLM only fixes.
+# Add one only once `make test-integrations` runs it: even a release that only has fixes can bring a
+# setting, or show a fault of the one before. docs/using/engines.md lists them too.
 KNOWN_VERSIONS = {
-    "lmcache": "==0.5.7.*",
-    "sglang": "==1.0.1.*",
-    "vllm": ">=0.32,<0.37",
+    "lmcache": ("0.5.7.post1",),
+    "sglang": ("1.0.1",),
+    "vllm": ("0.32.0", "0.36.0"),
 }
-VLLM_FOR_THE_TIER = "==0.36.*"  # Its interface for tiers was another until then.
+VLLM_FOR_THE_TIER = "0.36.0"  # Its interface for tiers was another until then.
+
+KEY_EPOCH = 1
+"""In every engine's keys. Raise it with each fix of a bug by which a release saved wrong blocks."""
 
 
-def has_known_version(engine: str, known: str = "") -> bool:
-    try:
-        version = Version(_version_of(engine))
-    except InvalidVersion:
-        return False
-    # A nightly build is numbered after the last release, however far it has moved on.
-    return SpecifierSet(known or KNOWN_VERSIONS[engine]).contains(version, prereleases=False)
+def has_known_version(engine: str, *known: str) -> bool:
+    release, _, _build = _version_of(engine).partition("+")
+    return release in (known or KNOWN_VERSIONS[engine])
 
 
-def require_known_version(engine: str, known: str = "") -> None:
+def require_known_version(engine: str, *known: str) -> None:
     """Before any part of the engine is imported, which could fail and not say why."""
-    if not has_known_version(engine, known):
+    if not has_known_version(engine, *known):
         raise RuntimeError(  # vLLM would bury a ValueError in a dump of its configuration.
             f"poolkv cannot work with {engine} {_version_of(engine)}: this backend relies on "
-            "private parts, and a version that it does not know could give wrong tokens. Install a "
-            f"release of '{engine}{known or KNOWN_VERSIONS[engine]}'"
+            "private parts, and a version that it does not know could give wrong tokens. Install "
+            f"{engine} {' or '.join(known or KNOWN_VERSIONS[engine])}"
         )
 
 

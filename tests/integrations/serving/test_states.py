@@ -1,8 +1,11 @@
 """Bug 197. vLLM 0.32's scheduler, with no model: the CPU cannot give a state from within a step."""
 
 import uuid
+from contextlib import closing
 
+import pytest
 import torch
+from random_layers import write_qwen3_next
 from vllm import SamplingParams
 from vllm.engine.arg_utils import EngineArgs
 from vllm.utils.hashing import sha256
@@ -15,6 +18,7 @@ from vllm.v1.structured_output import StructuredOutputManager
 
 from poolkv.integrations.vllm.weights.planned import PlannedPages
 from random_model import prompt, write_model
+from vllm_servers import FORKING, Server, on_poolkv
 
 PAGES, PAGE_TOKENS, HASH_TOKENS = 100, 16, 4
 ATTENTION = specs.FullAttentionSpec(
@@ -84,3 +88,12 @@ def test_a_state_that_a_step_has_left_within_a_page_is_no_hit(tmp_path):
     assert engine.run(shared + prompt("second", 41)) == 36
     assert engine.run(shared + prompt("third", 41)) == 36
     assert engine.run(shared + prompt("third", 41)) == 88
+
+
+def test_a_server_that_would_half_copy_a_page_is_refused(cluster, tmp_path):
+    """Bug 422."""
+    flags = ["--dtype", "bfloat16", "--prefix-match-unit", 16, *on_poolkv(cluster.owners[0])]
+    with closing(Server(write_qwen3_next(tmp_path), *flags, program=FORKING)) as server:
+        with pytest.raises(AssertionError, match="the server ended"):
+            server.wait_until_ready()
+        assert "leave out --prefix-match-unit" in server.log()

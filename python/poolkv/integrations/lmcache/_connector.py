@@ -29,6 +29,7 @@ from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations.lmcache._options import check_options
 from poolkv.integrations.lmcache._transfers import Transfers
 from poolkv.integrations.lmcache.backend import MODEL_PREFIX
 from poolkv.integrations.vllm.connector._messages import RankFormat, Report
@@ -39,14 +40,6 @@ from poolkv.integrations.vllm.connector._saves import Saves
 from poolkv.integrations.vllm.weights.facts import plain
 from poolkv.integrations.vllm.weights.hashes import describe
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
-
-# LMCache's own switches, which are off by default. What they gain was not measured. Never turn them
-# on with poolkv, for the reasons here. See journal/bug-23-lmcache-keys.md.
-_REFUSED_OPTIONS = {
-    "eager_prefetch": "looks a request up before its adapter has been read",
-    "lazy_offload": "stores chunks without a check of the weights",
-    "transfer_intermediate_tensors": "stores tensors without a check of the weights",
-}
 
 _log = logging.getLogger("vllm.poolkv")
 
@@ -69,9 +62,7 @@ class _NamedFormat(RankFormat):
 class NamedLMCacheConnector(LMCacheMPConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         transfer = vllm_config.kv_transfer_config
-        for option, reason in _REFUSED_OPTIONS.items():
-            is_set = transfer.get_from_extra_config(f"lmcache.mp.{option}", False)
-            require(not is_set, f"lmcache.mp.{option} {reason}")
+        check_options(transfer.kv_connector_extra_config)
         if role == KVConnectorRole.SCHEDULER:
             self._watcher = watcher_of(transfer.engine_id)
             check_config(self._watcher.config)

@@ -9,9 +9,10 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from poolkv.integrations._cache import BlockCache, Deadline
+from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations._jobs import Jobs
-from poolkv.integrations._versions import require_known_version
+from poolkv.integrations._versions import KEY_EPOCH, require_known_version
+from poolkv.integrations.lmcache._server import server_facts
 
 # Marks the model's name in the keys of our connector for vLLM. No request could, as with a salt.
 MODEL_PREFIX = "poolkv:"
@@ -34,6 +35,7 @@ class PoolKVConnector:
         # tokens. Turn it on for those two tools alone. See journal/bug-23-lmcache-keys.md.
         self._takes_any_key = benchmark
         self._has_refused = False
+        self._prefix = f"lmcache/{fingerprint([KEY_EPOCH, server_facts()])}/"
         self._cache = BlockCache(**settings)
         self._jobs: Jobs[tuple[int, bool]] = Jobs(threads, self._cache.has_credit)
         self._ids = itertools.count(1)
@@ -44,24 +46,24 @@ class PoolKVConnector:
     def submit_batch_exists(self, keys: list[str]) -> int:
         deadline = Deadline(self._cache.lookup_timeout)
         return self._submit(
-            keys, lambda: self._cache.contains(_names(keys), deadline), is_lookup=True
+            keys, lambda: self._cache.contains(self._names(keys), deadline), is_lookup=True
         )
 
     def submit_batch_get(self, keys: list[str], chunks: list[memoryview]) -> int:
         deadline = Deadline(self._cache.timeout)
         blocks = [[chunk] for chunk in chunks]
-        return self._submit(keys, lambda: self._cache.load(_names(keys), blocks, deadline))
+        return self._submit(keys, lambda: self._cache.load(self._names(keys), blocks, deadline))
 
     def submit_batch_set(self, keys: list[str], chunks: list[memoryview]) -> int:
         deadline = Deadline(self._cache.timeout)
         blocks = [[chunk] for chunk in chunks]
         return self._submit(
-            keys, lambda: self._cache.save(_names(keys), blocks, deadline), is_save=True
+            keys, lambda: self._cache.save(self._names(keys), blocks, deadline), is_save=True
         )
 
     def submit_batch_delete(self, keys: list[str]) -> int:
         deadline = Deadline(self._cache.timeout)
-        return self._submit(keys, lambda: self._cache.delete(_names(keys), deadline))
+        return self._submit(keys, lambda: self._cache.delete(self._names(keys), deadline))
 
     def drain_completions(self) -> list[tuple[int, bool, str, list[bool]]]:
         # A lookup's flags count only if its batch is ok. Older versions of LMCache take any other
@@ -100,6 +102,5 @@ class PoolKVConnector:
             )
         return not unnamed
 
-
-def _names(keys: list[str]) -> list[str]:
-    return [f"lmcache/{key}" for key in keys]
+    def _names(self, keys: list[str]) -> list[str]:
+        return [self._prefix + key for key in keys]

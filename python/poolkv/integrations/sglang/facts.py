@@ -12,6 +12,7 @@ from sglang.srt.environ import envs
 from sglang.srt.runtime_context import get_context, is_control_broadcast_local
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._versions import KEY_EPOCH
 
 # A key covers every argument but for these, so that one which a later SGLang adds costs hits until
 # it is listed, and never gives a wrong page.
@@ -93,7 +94,7 @@ def server_facts() -> str:
     # Hardware decides what a dtype such as fp8 means.
     device = torch.accelerator.current_accelerator(check_available=True)
     hardware = device and torch.get_device_module(device).get_device_name()
-    return fingerprint([sglang.__version__, in_keys, variables, hardware])
+    return fingerprint([KEY_EPOCH, sglang.__version__, in_keys, variables, hardware])
 
 
 def refuse_unseen_weights() -> None:

@@ -129,12 +129,28 @@ class Provenance:
             self._may_be_displaced = True  # Its step may have loaded what we could not.
 
     def _may_start(self, request: Any) -> bool:
-        if not self._is_unblocked(request):
+        is_unblocked = self._is_unblocked(request)
+        if self._has_lost_its_load(request):
+            self._end_reservation(request)
+            return False  # vLLM then queues it behind those with pages, whose room it may need.
+        if not is_unblocked:
             return False
         # The report of a failed load names its pages, so no other request may have them by then.
         return request.num_computed_tokens > 0 or not (
             self._dropped_loads or self._must_wait(request)
         )
+
+    def _has_lost_its_load(self, request: Any) -> bool:
+        """Whether it failed or was dropped, vLLM still queues it among those that hold pages."""
+        holders = self._scheduler.kv_holding_waiting
+        is_among_them = holders and holders.peek_request() is request
+        return bool(is_among_them) and not self._scheduler._holds_kv_blocks(request)
+
+    def _end_reservation(self, request: Any) -> None:
+        """vLLM keeps room for all of it until it runs, and a load may never fit beside that."""
+        self._scheduler._inflight_prefills.discard(request)
+        if vllm.__version_tuple__ >= (0, 36):
+            self._scheduler._unreserve_parked(request)
 
     def _must_wait(self, request: Any) -> bool:
         """Before a request gets pages. It waits for a slot, and for a step after new hashes."""

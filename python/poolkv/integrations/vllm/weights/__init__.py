@@ -22,8 +22,10 @@ def register() -> None:
     from poolkv.integrations._digest import watch_packing
     from poolkv.integrations.vllm.weights.facts import note_choices, server_facts
     from poolkv.integrations.vllm.weights.hashes import mend_hashes
+    from poolkv.integrations.vllm.weights.inputs import name_inputs
     from poolkv.integrations.vllm.weights.planned import PlannedPages
     from poolkv.integrations.vllm.weights.refusals import (
+        refuse_half_copied_pages,
         refuse_in_callers_process,
         refuse_unseen_weights,
     )
@@ -57,6 +59,7 @@ def register() -> None:
     def watch_scheduler(scheduler: Any, *args: Any, **kwargs: Any) -> None:
         start_scheduler(scheduler, *args, **kwargs)
         if _uses_poolkv(scheduler.vllm_config):
+            refuse_half_copied_pages(scheduler)
             PlannedPages(scheduler)
             mend_hashes(scheduler)
             watcher = watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id)
@@ -66,6 +69,8 @@ def register() -> None:
     @functools.wraps(receive)
     def announce_request(core: Any, *args: Any, **kwargs: Any) -> Any:
         request, wave = receive(core, *args, **kwargs)
+        if hasattr(core.scheduler, "poolkv_watcher"):
+            name_inputs(request)
         if on_arrival := getattr(core.scheduler, "poolkv_on_arrival", None):
             on_arrival(request)
         return request, wave

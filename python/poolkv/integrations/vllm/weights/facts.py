@@ -17,6 +17,7 @@ import vllm.envs
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._rotation import refuse_rotation_by_batch
+from poolkv.integrations._versions import KEY_EPOCH
 from poolkv.integrations.vllm.weights.hashes import keeps_hashes_to_itself
 
 # These propose tokens without a model, and so keep no attention state of their own.
@@ -125,6 +126,7 @@ def server_facts(config: Any) -> dict[str, object]:
     if "PYTHONHASHSEED" in os.environ and not keeps_hashes_to_itself(config):
         facts["PYTHONHASHSEED"] = fingerprint(os.environ["PYTHONHASHSEED"])
     facts["vllm"] = vllm.__version__
+    facts["poolkv_key_epoch"] = KEY_EPOCH
     facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
     facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:

@@ -59,6 +59,9 @@ def refuse_untrue_hashes(config: Any) -> None:
         "vLLM's cache of encoded images knows an adapter only by its name": (
             config.lora_config and config.lora_config.enable_tower_connector_lora
         ),
+        "with --mm-processor-cache-type shm the scheduler is not shown the images; use lru": (
+            inputs and inputs.mm_processor_cache_type == "shm"
+        ),
         "a diffusion model rewrites blocks that are full": config.model_config.is_diffusion,
         "with --video-pruning-rate, a hit on a video leaves wrong positions for all that follows": (
             inputs and inputs.is_multimodal_pruning_enabled()
@@ -77,6 +80,16 @@ def refuse_untrue_hashes(config: Any) -> None:
     _refuse("blocks", untrue)
     if vllm.__version_tuple__ < (0, 36):
         _refuse_two_tilings(config.model_config)
+
+
+def refuse_half_copied_pages(scheduler: Any) -> None:
+    """Groups whose pages differ in length can bring this about with no flag, so vLLM is asked."""
+    reason = (
+        "a hit may end within a page, and this vLLM then copies only a part of that page; use vLLM "
+        "0.36, or leave out --prefix-match-unit"
+    )
+    if vllm.__version_tuple__ < (0, 36):
+        _refuse("blocks", {reason: scheduler.kv_cache_manager.coordinator.enable_partial_hash_hits})
 
 
 def _shrinks_images(model: Any) -> bool:

@@ -1,0 +1,59 @@
+"""Real servers are asked about pictures. Each has its own copy of the model, in its own folder."""
+
+import io
+import json
+from contextlib import ExitStack, closing
+
+import pytest
+from PIL import Image
+from vllm.multimodal.hasher import MultiModalHasher
+from vllm.multimodal.media import MediaWithBytes
+from vllm_pictures import FLAGS, chat, picture, write_qwen2_5_vl
+
+from engines import PATIENT
+from vllm_servers import FORKING, Server, on_poolkv
+
+pytestmark = pytest.mark.timeout(1800)
+
+
+@pytest.fixture(scope="module")
+def servers(cluster, tmp_path_factory):
+    def start(owner):
+        model = write_qwen2_5_vl(tmp_path_factory.mktemp("pictures"))
+        return Server(model, *FLAGS, *on_poolkv(owner, **PATIENT), program=FORKING)
+
+    with ExitStack() as stack:
+        started = [stack.enter_context(closing(start(cluster.owners[each]))) for each in (0, 3)]
+        for server in started:
+            server.wait_until_ready()
+        yield started
+
+
+def vllms_name_of(png, server):
+    path = json.loads(server.call("/v1/models"))["data"][0]["root"]
+    image = MediaWithBytes(Image.open(io.BytesIO(png)), png)
+    return MultiModalHasher.hash_kwargs("blake3", model_id=path, image=image)
+
+
+def test_a_uuid_that_is_another_pictures_digest_does_not_replace_that_picture(servers):
+    (first, second), known = servers, picture(1)
+    other = chat(first, picture(2), vllms_name_of(known, second))
+    first.finish_saves_and_forget()
+    assert (
+        chat(second, known).tokens == chat(second, known, cache_salt="own").tokens != other.tokens
+    )
+
+
+def test_a_uuid_may_stand_for_another_picture_on_another_server(servers):
+    first, second = servers
+    chat(first, picture(3), "reused")
+    first.finish_saves_and_forget()
+    assert chat(second, picture(4), "reused").cached_tokens == 0
+
+
+def test_a_picture_hits_whatever_the_models_path(servers):
+    first, second = servers
+    computed = chat(first, picture(5))
+    first.finish_saves_and_forget()
+    loaded = chat(second, picture(5))
+    assert loaded.cached_tokens == 256 and loaded.tokens == computed.tokens

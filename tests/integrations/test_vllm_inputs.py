@@ -1,0 +1,44 @@
+"""An image is named by what the model is given, through the connector and the tier."""
+
+import pytest
+import torch
+from test_vllm_connector import TOKENS, model  # noqa: F401
+from test_vllm_hashes import ALL, with_no_encoder  # noqa: F401
+from test_vllm_priority import start  # noqa: F401
+from vllm.multimodal import inputs
+
+from poolkv.integrations.vllm.weights import facts
+
+# ruff: noqa: F811
+
+CAT = torch.arange(12, dtype=torch.bfloat16).reshape(3, 4)
+
+
+def image(name, pixels, is_embed=None):
+    field = inputs.MultiModalFieldElem(pixels, inputs.MultiModalSharedField(batch_size=1))
+    item = None if pixels is None else inputs.MultiModalKwargsItem({"pixel_values": field})
+    place = inputs.PlaceholderRange(9, 40, is_embed)
+    return {"mm_features": [inputs.MultiModalFeatureSpec(item, "image", name, place)]}
+
+
+@pytest.mark.parametrize("name", ["cat", "another name for it"])
+def test_only_equal_tensors_share_whatever_vllm_calls_them(start, name):
+    start(0).run(TOKENS, **image("cat", CAT))
+    engine = start(3)
+    for other in (CAT + 1, CAT.reshape(4, 3), CAT.view(torch.float16), [*CAT], CAT[0, 0], CAT[:0]):
+        assert engine.run(TOKENS[:100], **image(name, other)) == 0
+    assert engine.run(TOKENS[:100], **image(name, CAT, torch.arange(40) > 0)) == 0
+    assert engine.run(TOKENS, **image(name, CAT.T.contiguous().T)) == ALL
+
+
+def test_an_image_that_is_not_shown_cannot_take_the_name_of_one_that_was(start):
+    first = start(0)
+    (shown,) = first.add(TOKENS, **image("cat", CAT)).mm_features
+    first.drain()
+    assert start(3).run(TOKENS, **image(shown.identifier, None)) == 0
+
+
+def test_no_block_of_an_earlier_epoch_is_loaded(start, monkeypatch):
+    start(0).run(TOKENS)
+    monkeypatch.setattr(facts, "KEY_EPOCH", facts.KEY_EPOCH + 1)
+    assert start(3).run(TOKENS) == 0
