@@ -19,6 +19,7 @@
  *   BREAK=13 and until it has unpublished
  *   BREAK=14 a worker reads the suspension after the lease
  *   BREAK=15 an heir's claim to a cleared record is refused
+ *   BREAK=16 a hit is judged by its entry's id, since a removed name can come back under another
  */
 #ifndef BREAK
 #define BREAK 0
@@ -188,15 +189,21 @@ end:
   od
 }
 
+#define SEES_SUSPENSION (suspended && (RULE(16) || !has_other_id))
+
 /* A local hit, one access at a time. */
 active proctype Worker() {
   byte floor, seen;
-  bool good;
+  bool good, has_other_id;
+  if
+  :: has_other_id = true
+  :: skip
+  fi;
   floor = told;
   seen = entry;
-  good = seen != 0 && (RULE(14) || !suspended);
+  good = seen != 0 && (RULE(14) || !SEES_SUSPENSION);
   good = good && seen == epoch && in_time;
-  good = good && (!RULE(14) || !suspended);
+  good = good && (!RULE(14) || !SEES_SUSPENSION);
   good = good && seen == entry;
   if
   :: d_step { good -> tell(FIRST, floor) }

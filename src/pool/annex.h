@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/format.h"
+#include "pool/shared_index_writer.h"
 #include "protocol/namespaces.h"
 
 namespace poolkv::pool {
@@ -21,10 +22,26 @@ struct Annex {
   std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
   std::atomic<uint64_t> fences = 0;         // Of any owner, that this one has heard of.
   std::atomic<Duration> save_wait{};        // For which a save would stand in line now.
-  // By namespace: the index may still show values that a clear has ended, so ask the owner.
+  // By the id that a worker was told: the index may still show values that a clear has ended. A
+  // name can come back under any id, so this is set for all but the default one.
   std::array<std::atomic<bool>, protocol::kMaxNamespaces> hits_suspended{};
   // For a namespace with a line of its own: one more than its `save_wait`, in milliseconds.
   alignas(64) std::array<std::atomic<uint16_t>, protocol::kMaxNamespaces> own_save_waits{};
+  // A bit for each id that such values were saved under.
+  std::array<std::atomic<uint64_t>, protocol::kMaxNamespaces / 64> cleared_ids{};
+
+  void show_cleared(const ClearedIds& ids) {
+    for (size_t word = 0; word < cleared_ids.size(); ++word) {
+      cleared_ids[word] = (ids >> word * 64 & ClearedIds(UINT64_MAX)).to_ullong();
+    }
+    std::fill(hits_suspended.begin() + 1, hits_suspended.end(), ids.any());
+  }
+  // An owner of release 0.2 does not say which id an entry has.
+  bool may_be_cleared(std::optional<protocol::NamespaceId> of_entry,
+                      protocol::NamespaceId of_worker) const {
+    return hits_suspended[raw(of_worker)] &&
+           (!of_entry || (cleared_ids.at(raw(*of_entry) / 64) >> raw(*of_entry) % 64 & 1) != 0);
+  }
 
   Duration save_wait_of(protocol::NamespaceId id) const {
     const uint16_t own = own_save_waits.at(raw(id));

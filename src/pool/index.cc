@@ -56,6 +56,8 @@ void Index::publish(const IndexEntry& published) {
   entry.size = published.extent.size;
   entry.epoch = published.epoch;
   entry.checksum = published.checksum;
+  entry.has_space = published.space.has_value();
+  entry.space = published.space.value_or(protocol::kDefaultNamespace);
   entry.next = head.load();
   ++entry.version;
   head = raw(published.slot) + 1;

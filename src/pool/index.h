@@ -79,6 +79,8 @@ struct alignas(64) Index::Entry {
   std::atomic<Epoch> epoch;
   std::atomic<uint32_t> checksum;
   Link next;
+  std::atomic<bool> has_space;  // Not with an owner before release 0.3.
+  std::atomic<protocol::NamespaceId> space;
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
 };
@@ -94,9 +96,13 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
     const Entry& entry = entries_[link - 1];
     const uint64_t version = entry.version;
     if (version % 2 == 1 && entry.is_for(key)) {
-      return IndexRead{
-          {key, SlotId{link - 1}, {entry.offset, entry.size}, entry.epoch, entry.checksum},
-          version};
+      return IndexRead{{key,
+                        SlotId{link - 1},
+                        {entry.offset, entry.size},
+                        entry.epoch,
+                        entry.checksum,
+                        entry.has_space ? std::optional(entry.space.load()) : std::nullopt},
+                       version};
     }
     link = entry.next;
   }

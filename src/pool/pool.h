@@ -45,9 +45,7 @@ class Pool final : public SharedIndexWriter {
   void show_own_save_wait(protocol::NamespaceId id, std::optional<Duration> wait) override {
     annex().set_own_save_wait(id, wait);
   }
-  void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
-    annex().hits_suspended.at(raw(id)) = is_suspended;
-  }
+  void show_cleared(const ClearedIds& ids) override { annex().show_cleared(ids); }
   void lend(WorkerId worker, SlotId slot) override;
   bool is_leased(SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;

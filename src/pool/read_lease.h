@@ -4,6 +4,7 @@
 // claims. Whatever the order of the four, one of them sees the other.
 #pragma once
 
+#include "pool/annex.h"
 #include "pool/index.h"
 #include "pool/lease_table.h"
 
@@ -12,22 +13,23 @@ namespace poolkv::pool {
 // The clock is read between the two looks, so the entry was published while the lease held. The
 // suspension is read after the lease, since a renewal may have come behind a clear.
 inline bool still_holds(const Index& index, const IndexRead& read, GroupId shard,
-                        const std::atomic<bool>& is_suspended) {
+                        const Annex& annex, protocol::NamespaceId of_worker) {
   const Epoch epoch = read.entry.epoch;
-  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && !is_suspended &&
-         index.still_shows(read);
+  return epoch != Epoch{} && epoch == index.serving_epoch(shard) &&
+         !annex.may_be_cleared(read.entry.space, of_worker) && index.still_shows(read);
 }
 
 // Gives the key's entry, with a claim on its slot.
 inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases,
                                                  const Digest& key, GroupId shard,
-                                                 const std::atomic<bool>& is_suspended) {
+                                                 const Annex& annex,
+                                                 protocol::NamespaceId of_worker) {
   const std::optional<IndexRead> read = index.find(key);
   if (!read) {
     return std::nullopt;
   }
   leases.claim(read->entry.slot);
-  if (!still_holds(index, *read, shard, is_suspended)) {
+  if (!still_holds(index, *read, shard, annex, of_worker)) {
     leases.drop_claim(read->entry.slot);
     return std::nullopt;
   }
@@ -35,10 +37,10 @@ inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable&
 }
 
 // For a worker that does not want the bytes.
-inline bool is_published(const Index& index, const Digest& key, GroupId shard,
-                         const std::atomic<bool>& is_suspended) {
+inline bool is_published(const Index& index, const Digest& key, GroupId shard, const Annex& annex,
+                         protocol::NamespaceId of_worker) {
   const std::optional<IndexRead> read = index.find(key);
-  return read && still_holds(index, *read, shard, is_suspended);
+  return read && still_holds(index, *read, shard, annex, of_worker);
 }
 
 }  // namespace poolkv::pool

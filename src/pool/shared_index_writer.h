@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -43,7 +45,10 @@ struct IndexEntry {
   Extent extent;
   Epoch epoch{};  // Workers use the entry only while this is its shard's epoch.
   uint32_t checksum = 0;
+  std::optional<protocol::NamespaceId> space;  // The id that it was saved under.
 };
+
+using ClearedIds = std::bitset<protocol::kMaxNamespaces>;
 
 // What the owner shows its workers, and what they hold of it. Used by one thread at a time.
 class SharedIndexWriter {
@@ -60,7 +65,8 @@ class SharedIndexWriter {
   virtual void show_save_wait(Duration wait) = 0;
   // Empty if the namespace has no line of its own.
   virtual void show_own_save_wait(protocol::NamespaceId id, std::optional<Duration> wait) = 0;
-  virtual void suspend_hits(protocol::NamespaceId id, bool is_suspended) = 0;
+  // Workers take no hit on an entry with one of these ids, and ask the owner.
+  virtual void show_cleared(const ClearedIds& ids) = 0;
 
   // Takes a read lease in a worker's name. The worker releases it like any other.
   virtual void lend(WorkerId worker, SlotId slot) = 0;

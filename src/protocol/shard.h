@@ -217,7 +217,7 @@ struct Cleared {
   static constexpr Format kSince = Format::k11;
 
   std::vector<NamespaceGeneration> begun;
-  std::vector<uint32_t> removals;  // By id, up to the last that has had any.
+  std::vector<uint32_t> removals;  // By id, up to the last with any. Only release 0.2 reads it.
 };
 
 // A Touch for each.

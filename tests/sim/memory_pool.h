@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <memory>
 #include <optional>
@@ -49,7 +48,10 @@ class MemoryPool : public pool::SharedIndexWriter {
     std::erase_if(kept_->leases, [&](const auto& lease) { return lease.second == worker; });
   }
   bool is_empty() const { return index_.empty(); }
-  bool suspends_hits(protocol::NamespaceId id) const { return suspended_[raw(id)]; }
+  bool may_be_cleared(const Digest& key) const {
+    const auto entry = index_.find(key);
+    return entry != index_.end() && cleared_[raw(entry->second.space.value())];
+  }
   uint64_t fences() const { return fences_; }
 
   void publish(const pool::IndexEntry& entry) override { index_[entry.key] = entry; }
@@ -62,9 +64,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   void show_own_save_wait(protocol::NamespaceId /*id*/, std::optional<Duration> /*wait*/) override {
   }
   void show_save_wait(Duration /*wait*/) override {}
-  void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
-    suspended_[raw(id)] = is_suspended;
-  }
+  void show_cleared(const pool::ClearedIds& ids) override { cleared_ = ids; }
   bool is_leased(SlotId slot) const override {
     const auto lease = kept_->leases.lower_bound({slot, WorkerId{}});
     return lease != kept_->leases.end() && lease->first == slot;
@@ -89,7 +89,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   std::map<GroupId, std::pair<Epoch, Time>> serving_;
   std::vector<SlotId> hits_;
   uint64_t fences_ = 0;
-  std::bitset<protocol::kMaxNamespaces> suspended_;
+  pool::ClearedIds cleared_;
 };
 
 }  // namespace poolkv::sim

@@ -148,8 +148,7 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
 }
 
 std::optional<pool::IndexEntry> Worker::hit(const Digest& key) {
-  return pool_->suspends_hits(cluster_.namespace_of(key)) ? std::nullopt
-                                                          : pool_->hit(id_, key, owner_.clock());
+  return pool_->may_be_cleared(key) ? std::nullopt : pool_->hit(id_, key, owner_.clock());
 }
 
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Direct direct) {

@@ -90,7 +90,7 @@ uint64_t Attachment::budget_left(uint64_t overdraft) const {
 }
 
 bool Attachment::has_locally(const Digest& key) {
-  return pool::is_published(*index_, key, shard_of(key, settings_.shards), hits_suspended());
+  return pool::is_published(*index_, key, shard_of(key, settings_.shards), annex(), namespace_);
 }
 
 bool Attachment::is_served(const Digest& key) const {

@@ -126,10 +126,6 @@ class alignas(64) Attachment {
     return static_cast<int64_t>(pool::budget_charge(view.bytes_.size(), limits_.pool_bytes));
   }
 
-  const std::atomic<bool>& hits_suspended() const {
-    return annex_->hits_suspended[raw(namespace_)];
-  }
-
   void discard(const protocol::WorkerReply& late);
   // Any of these may be the end of this object.
   void leave_segment(size_t segment);

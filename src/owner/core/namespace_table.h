@@ -29,19 +29,16 @@ class NamespaceTable {
   // As it was when the worker was bound to it.
   const protocol::Namespace& bound(WorkerId worker) const {
     const auto found = workers_.find(worker);
-    return found != workers_.end() ? found->second.space : all_.front();
+    return found != workers_.end() ? found->second : all_.front();
   }
   protocol::NamespaceId of(WorkerId worker) const { return bound(worker).id; }
-  void bind(WorkerId worker, const protocol::Namespace& space) {
-    workers_[worker] = {space, space.id, space.removals};
-  }
+  void bind(WorkerId worker, const protocol::Namespace& space) { workers_[worker] = space; }
   void unbind(WorkerId worker) { workers_.erase(worker); }
 
   // Binds the workers of removed namespaces anew. Returns the names that the root must make again.
   std::vector<std::string> follow_removals() {
     std::vector<std::string> missing;
-    for (auto& [worker, binding] : workers_) {
-      protocol::Namespace& space = binding.space;
+    for (auto& [worker, space] : workers_) {
       if (all_[raw(space.id)].removals == space.removals) {
         continue;
       }
@@ -54,35 +51,9 @@ class NamespaceTable {
     return missing;
   }
 
-  // The ids that a worker may go by though, by a shard's count of removals, its namespace may have
-  // any other by now.
-  std::vector<protocol::NamespaceId> outdated_ids(std::span<const uint32_t> removals) const {
-    std::vector<protocol::NamespaceId> ids;
-    for (size_t id = 0; id < removals.size(); ++id) {
-      if (removals[id] > (id < all_.size() ? all_[id].removals : 0) &&
-          id < protocol::kMaxNamespaces) {
-        ids.push_back(static_cast<protocol::NamespaceId>(id));
-      }
-    }
-    for (const auto& [worker, binding] : workers_) {
-      const size_t id = raw(binding.told_id);
-      if (id < removals.size() && removals[id] > binding.told_removals) {
-        ids.push_back(binding.told_id);
-      }
-    }
-    return ids;
-  }
-
  private:
-  struct Binding {
-    protocol::Namespace space;
-    // The worker goes by the id that it was told as it attached.
-    protocol::NamespaceId told_id{};
-    uint32_t told_removals = 0;
-  };
-
   std::vector<protocol::Namespace> all_{1};
-  absl::btree_map<WorkerId, Binding> workers_;
+  absl::btree_map<WorkerId, protocol::Namespace> workers_;
 };
 
 }  // namespace poolkv::owner

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "pool/annex.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -118,6 +119,28 @@ TEST_F(ClearsTest, AWorkerOfARemovedNamespaceGoesOnUnderAnotherId) {
   ASSERT_NE(protocol::namespace_of(last.generation.value()), told);
   clear_until_the_owner_hears();
   EXPECT_TRUE(rig_.suspends_hits(0, told));
+}
+
+TEST_F(ClearsTest, ANameThatComesBackUnderAnotherIdHasNoHitsOnItsRemovedValues) {
+  const NamespaceId removed = open("tenant");
+  pin_values();
+  rig_.give({protocol::Action::kRemoveNamespace, "tenant"});
+  pass_until([&] { return copies().has_cleared(); });
+  for (const NamespaceId id : {removed, successor(removed)}) {
+    EXPECT_TRUE(rig_.suspends_hits(0, id));
+  }
+}
+
+TEST(ClearedIds, AHitIsJudgedByItsEntryUnlessTheOwnerDoesNotSayWhoseThatIs) {
+  constexpr NamespaceId kCleared{700};
+  constexpr NamespaceId kOther{3};
+  pool::Annex annex;
+  annex.show_cleared(pool::ClearedIds().set(raw(kCleared)));
+  EXPECT_TRUE(annex.may_be_cleared(kCleared, kOther));
+  EXPECT_FALSE(annex.may_be_cleared(kOther, kCleared));
+  EXPECT_TRUE(annex.may_be_cleared(std::nullopt, kOther));
+  annex.show_cleared({});
+  EXPECT_FALSE(annex.may_be_cleared(kCleared, kCleared));
 }
 
 TEST_F(ClearsTest, AShardRefusesANamespacesPutsUntilItHasHeardOfTheUpgrade) {

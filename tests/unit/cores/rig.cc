@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "master/core/membership/bootstrap.h"
+#include "pool/annex.h"
 
 namespace poolkv {
 namespace {
@@ -122,9 +123,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   void show_own_save_wait(protocol::NamespaceId /*id*/, std::optional<Duration> /*wait*/) override {
   }
   void show_save_wait(Duration wait) override { save_wait = wait; }
-  void suspend_hits(protocol::NamespaceId id, bool is_suspended) override {
-    suspended[raw(id)] = is_suspended;
-  }
+  void show_cleared(const pool::ClearedIds& ids) override { annex->show_cleared(ids); }
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
@@ -286,7 +285,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   std::set<transfer::ServeId> serving_workers;
   uint64_t fences = 0;
   Duration save_wait{};
-  std::array<bool, protocol::kMaxNamespaces> suspended{};
+  std::unique_ptr<pool::Annex> annex = std::make_unique<pool::Annex>();
   std::optional<protocol::WorkerReply> last_reply;
   owner::Owner core;
 };
@@ -397,7 +396,7 @@ uint64_t Rig::fences(size_t host) const {
 }
 
 bool Rig::suspends_hits(size_t host, protocol::NamespaceId id) const {
-  return nodes_.at(host)->suspended[raw(id)];
+  return nodes_.at(host)->annex->hits_suspended.at(raw(id));
 }
 
 Duration Rig::save_wait(size_t host) const {

@@ -36,7 +36,7 @@ class PoolTest : public testing::Test {
   }
 
   std::optional<IndexEntry> claim(const Digest& key = kKey) {
-    return claim_published(index_, leases_, key, kShard, /*is_suspended=*/false);
+    return claim_published(index_, leases_, key, kShard, kNoAnnex, protocol::kDefaultNamespace);
   }
 
   std::unique_ptr<Pool> pool_ = *Pool::create(kPoolBytes);

@@ -31,17 +31,12 @@ void Copies::on_cleared(GroupId shard, const protocol::Cleared& cleared) {
       stop_hits(shard, id);
     }
   }
-  if (has_cleared()) {
-    for (const protocol::NamespaceId id : context_.namespaces.outdated_ids(cleared.removals)) {
-      stop_hits(shard, id);
-    }
-  }
+  context_.shared_index.show_cleared(suspended_);
 }
 
 void Copies::stop_hits(GroupId shard, protocol::NamespaceId id) {
   if (id != protocol::kDefaultNamespace) {
-    suspended_.insert(id);
-    context_.shared_index.suspend_hits(id, true);
+    suspended_.set(raw(id));
     return;
   }
   // Its workers may be of release 0.1, and heed no suspension.
@@ -112,9 +107,7 @@ uint64_t Copies::end_next_if_cleared() {
 void Copies::end_search(GroupId shard) {
   unsearched_.erase(shard);
   if (unsearched_.empty()) {
-    for (const protocol::NamespaceId id : std::exchange(suspended_, {})) {
-      context_.shared_index.suspend_hits(id, false);
-    }
+    context_.shared_index.show_cleared(suspended_.reset());
   }
 }
 

@@ -193,7 +193,8 @@ void Copies::refresh(Copy& copy) {
   if (copy.whole && !copy.published && has_current_grant(copy)) {
     copy.published = true;
     context_.shared_index.publish(
-        {copy.value.key, copy.slot, *copy.extent, copy.grant, copy.value.checksum});
+        {copy.value.key, copy.slot, *copy.extent, copy.grant, copy.value.checksum,
+         namespace_of(copy.generation.value_or(protocol::NamespaceGeneration{}))});
   }
 }
 

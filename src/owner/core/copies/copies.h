@@ -146,7 +146,7 @@ class Copies : private BlockUsage {
   absl::flat_hash_map<GroupId, std::vector<SlotId>> by_shard_;
 
   std::vector<protocol::Generations> generations_;  // By shard.
-  std::set<protocol::NamespaceId> suspended_;
+  pool::ClearedIds suspended_;
   // So many of the first in a shard's list may be cleared. None ever moves to a later place.
   std::map<GroupId, size_t> unsearched_;
   // The disk's rows are searched in a circle, so that clears in quick succession starve none.
