@@ -70,7 +70,7 @@ test: test-programs
 	@PRESET=$(PRESET) scripts/test $(BUILD)/test-logs
 
 test-programs: tools-test $(VENV)/bin/prometheus $(BUILD)/build.ninja
-	@$(MAKE) --no-print-directory -j3 everything python released
+	@$(MAKE) --no-print-directory -j4 everything python released
 
 test-units: everything
 	$(CTEST) -E '$(MODELS)'
@@ -170,12 +170,15 @@ everything: tools-test $(BUILD)/build.ninja
 
 python: $(VENV)/has-poolkv
 
-# The last release, for the tests of upgrades.
-released: build/released/built
+# The earlier releases, for the tests of upgrades.
+released: build/released/built build/released-0.2/built
 
-build/released/built: scripts/build-released cmake/released.cmake tests/formats/record_released.cc \
-                      $(wildcard tests/formats/*.h) | $(VENV)/requirements-build
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $< $(VENV) $(@D)
+build/released/built: COMMIT = 4dea12d168988f61c42bb30f8b4f1fca415ace3e
+build/released-0.2/built: COMMIT = 77d5f52272f6aba704783174516820e8d224a0eb
+build/released/built: tests/formats/record_released.cc $(wildcard tests/formats/*.h)
+build/released/built build/released-0.2/built: scripts/build-released cmake/released.cmake \
+                                               | $(VENV)/requirements-build
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-released $(COMMIT) $(VENV) $(@D)
 	@touch $@
 
 engines: $(ENGINES)/has-poolkv $(VLLM_CPU)/has-poolkv

@@ -1,4 +1,4 @@
-"""The programs and the Python package of release 0.1, which `make released` builds."""
+"""The programs and the Python package of release 0.1, and 0.2's. `make released` builds them."""
 
 from pathlib import Path
 from typing import Protocol
@@ -8,6 +8,7 @@ RELEASED_BIN = RELEASED / "bin"
 RELEASED_PYTHON = RELEASED / "python"
 RELEASED_SOURCE = RELEASED / "source"
 RELEASED_VERSION = "0.1.0"
+RELEASE_0_2 = RELEASED.with_name("released-0.2")
 
 
 class Daemon(Protocol):
@@ -17,5 +18,5 @@ class Daemon(Protocol):
 def use_programs(daemon: Daemon, folder: Path) -> None:
     """From its next start on, the daemon runs the program in this folder."""
     for place, word in enumerate(daemon.argv):
-        if (name := Path(word).name) in ("poolkv-master", "poolkv-owner"):
+        if (name := Path(word).name) in ("poolkv-master", "poolkv-owner", "poolkv-keeper"):
             daemon.argv[place] = str(folder / name)

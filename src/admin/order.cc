@@ -24,6 +24,19 @@ Result<protocol::FleetId> intended_fleet(const Access& access) {
 
 }  // namespace
 
+Result<LogIndex> outcome_of(const protocol::OrderResult& answer, size_t times_sent) {
+  if (answer.error.empty()) {
+    return *answer.version;
+  }
+  if (const bool is_committed = *answer.version != LogIndex{}; is_committed || times_sent <= 1) {
+    return Error{ErrorCode::kRefused, answer.error};
+  }
+  return Error{ErrorCode::kOutcomeUnknown,
+               "the order had to be sent again, and may yet take effect; run this again. One "
+               "master objected: " +
+                   answer.error};
+}
+
 Result<> give_order(const Access& access, protocol::Order order, Duration patience) {
   const Result<LogIndex> version = commit_order(access, std::move(order), patience);
   return version ? Result<>() : version.error();
@@ -34,7 +47,7 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
   Time deadline = Clock::now() + patience;
   Result<protocol::FleetId> fleet = intended_fleet(access);
   Session session(access);
-  bool sent = false;
+  size_t sent = 0;
   std::optional<protocol::OrderResult> verdict;
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
@@ -46,7 +59,7 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
         return;
       }
       session.send(link, order);
-      if (!std::exchange(sent, true)) {
+      if (sent++ == 0) {
         deadline = std::max(deadline, Clock::now() + kPatienceWithAnswer);
       }
     } else if (result != nullptr && result->nonce == order.nonce && !verdict) {
@@ -55,18 +68,18 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
   };
   while (!session.run_until([&] { return verdict.has_value(); }, Clock::now() + kRetryInterval)) {
     if (Clock::now() >= deadline) {
-      return sent ? Error{ErrorCode::kOutcomeUnknown,
-                          "the masters did not confirm in time, and the order may yet take effect; "
-                          "see `poolkv status`, or run this again"}
-                  : no_leader(fleet ? session.trouble() : "\n  " + fleet.error().message);
+      return sent > 0
+                 ? Error{ErrorCode::kOutcomeUnknown,
+                         "the masters did not confirm in time, and the order may yet take effect; "
+                         "see `poolkv status`, or run this again"}
+                 : no_leader(fleet ? session.trouble() : "\n  " + fleet.error().message);
     }
-    if (!sent) {
+    if (sent == 0) {
       fleet = intended_fleet(access);
     }
     session.send_to_all(protocol::AskStatus{});
   }
-  return verdict->error.empty() ? Result<LogIndex>(*verdict->version)
-                                : Error{ErrorCode::kRefused, verdict->error};
+  return outcome_of(*verdict, sent);
 }
 
 }  // namespace poolkv::admin

@@ -10,4 +10,7 @@ Result<> give_order(const Access& access, protocol::Order order, Duration patien
 // The same, with a version of the root that has the order's effect. Release 0.1 says zero.
 Result<LogIndex> commit_order(const Access& access, protocol::Order order, Duration patience);
 
+// The root answers every copy of a committed order alike. Any other refusal is of one copy only.
+Result<LogIndex> outcome_of(const protocol::OrderResult& answer, size_t times_sent);
+
 }  // namespace poolkv::admin

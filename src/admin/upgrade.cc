@@ -46,6 +46,20 @@ void find_lagging_replicas(const std::vector<protocol::MasterStatus>& answers,
 
 }  // namespace
 
+std::string UpgradeStatus::next_step() const {
+  if (*formats.is_finishing) {
+    return "A `finish` has been accepted, so take no node back. The masters complete it once they "
+           "hear every node in the new release.";
+  }
+  if (!can_go_back) {
+    return "No master leads, so a `finish` may have been accepted. Take no node back if one has "
+           "been tried.";
+  }
+  return std::string(obstacles().empty() ? "Every node is ready for"
+                                         : "Upgrade every node, and then run") +
+         " `poolkv upgrade finish`. Until then any node can go back.";
+}
+
 Result<UpgradeStatus> fetch_upgrade_status(const Access& access) {
   const Result<Survey> survey = fetch_survey(access);
   if (!survey) {
@@ -55,11 +69,14 @@ Result<UpgradeStatus> fetch_upgrade_status(const Access& access) {
   UpgradeStatus status{*best.formats, tells_of_formats(best)};
   for (const protocol::MasterStatus& answer : survey->answers) {
     status.formats.fleet = std::max(status.formats.fleet, answer.formats->fleet);
+    *status.formats.is_finishing |= *answer.formats->is_finishing;
     if (!status.knows_every_node) {
       status.formats.masters.push_back({answer.name, true, Format::k10});
     }
   }
   std::ranges::sort(status.formats.masters, {}, &protocol::NodeFormat::name);
+  status.can_go_back = !status.is_finished() && !*status.formats.is_finishing &&
+                       std::ranges::any_of(survey->answers, &protocol::MasterStatus::leads_root);
   if (status.is_finished()) {
     find_lagging_replicas(survey->answers, status);
   }
@@ -74,7 +91,9 @@ Result<> finish_upgrade(const Access& access, Duration patience) {
     return status.error();
   }
   if (std::string obstacles = status->obstacles(); !obstacles.empty()) {
-    return Error{ErrorCode::kRefused, std::move(obstacles)};
+    return status->can_go_back
+               ? Error{ErrorCode::kRefused, std::move(obstacles)}
+               : Error{ErrorCode::kOutcomeUnknown, obstacles + "\n" + status->next_step()};
   }
   if (Result<> given = give_order(access, {protocol::Action::kFinishUpgrade}, patience); !given) {
     return given;

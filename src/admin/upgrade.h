@@ -10,6 +10,8 @@ struct UpgradeStatus {
   // has only the masters that have answered.
   protocol::FormatStatus formats;
   bool knows_every_node = false;
+  // Only the root's leader knows that no `finish` has been accepted.
+  bool can_go_back = false;
   // Those that have yet to take up the fleet's format, or to say so.
   uint32_t lagging_shards = 0;
   std::vector<std::string> lagging_owners;
@@ -19,6 +21,7 @@ struct UpgradeStatus {
   std::string obstacles() const {
     return is_finished() ? "" : obstacles_to(kNewestFormat, formats);
   }
+  std::string next_step() const;  // While it is not finished.
 };
 
 Result<UpgradeStatus> fetch_upgrade_status(const Access& access);

@@ -74,6 +74,7 @@ Safeguard named(std::string_view name) {
       {"abstain-before-clears", Safeguard::kAbstainBeforeClears},
       {"tell-clears-again", Safeguard::kTellClearsAgain},
       {"void-cleared-grants", Safeguard::kVoidClearedGrants},
+      {"decide-before-rising", Safeguard::kDecideBeforeRising},
       {"suspend-hits", Safeguard::kSuspendHits},
       {"refuse-removed-namespace", Safeguard::kRefuseRemovedNamespace},
       {"abstain-unapplied", Safeguard::kAbstainUnapplied},

@@ -138,6 +138,8 @@ enum class Safeguard {
   kVoidClearedGrants,       // Grants end with their generation,
   kSuspendHits,             // and workers take no hits until those copies are unpublished.
   kRefuseRemovedNamespace,  // No value is saved under an id that its namespace has lost.
+  // Upgrades.
+  kDecideBeforeRising,  // No master raises its format before the root has committed that all will.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

@@ -27,6 +27,7 @@ void print_upgrade_as_json(const admin::UpgradeStatus& status) {
       {"newest_format", raw(kNewestFormat)},
       {"finished", status.is_finished()},
       {"can_finish", status.obstacles().empty()},
+      {"can_go_back", status.can_go_back},
       {"masters", formats_as_json(status.formats.masters)},
       {"owners", formats_as_json(status.formats.owners)},
       {"lagging_shards", status.lagging_shards},
@@ -55,9 +56,7 @@ void print_upgrade(const admin::UpgradeStatus& status) {
     fmt::print("The other nodes are listed once a master has been upgraded.\n");
   }
   if (!status.is_finished()) {
-    fmt::print("{} `poolkv upgrade finish`. Until then any node can go back.\n",
-               status.obstacles().empty() ? "Every node is ready for"
-                                          : "Upgrade every node, and then run");
+    fmt::print("{}\n", status.next_step());
   } else if (status.is_taken_up()) {
     fmt::print("No upgrade is under way.\n");
   } else {

@@ -19,6 +19,7 @@ struct FormatStatus {
   Format fleet = Format::k10;
   std::vector<NodeFormat> masters;
   std::vector<NodeFormat> owners;
+  HintSince<Format::k12, bool> is_finishing;  // A `finish` has been accepted.
 };
 
 // In words, the nodes that are not known to speak `format`. Empty if all are.

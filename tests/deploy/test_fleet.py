@@ -413,7 +413,7 @@ def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
         assert "No upgrade is under way" in fleet.masters()[0].exec("poolkv", "upgrade", "finish")
 
     fleet.api.helm("rollback", "poolkv", NAMESPACE)  # Too late.
-    for refusal in ("reads only format 7", "it speaks wire version 11"):
+    for refusal in ("reads only format 7", "it speaks wire version 12"):
         wait_until(
             lambda text=refusal: any(text in pod.log.read_text() for pod in old_pods()), refusal
         )

@@ -18,7 +18,11 @@ struct CodecOfFormat {
 
   template <class T>
   std::optional<Bytes> bytes_of(const T& value) const {
-    if constexpr (codec::GrownEnum<T>) {
+    if constexpr (std::is_same_v<T, Format>) {
+      if (value > format) {
+        return std::nullopt;
+      }
+    } else if constexpr (codec::GrownEnum<T>) {
       if (codec::value_in(format, value) != value) {
         return std::nullopt;
       }

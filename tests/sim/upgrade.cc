@@ -15,9 +15,17 @@ void Simulation::finish_upgrade() {
   const auto has_it = [](MasterProcess* master) {
     return master->is_running() && master->status().formats->fleet == kNewestFormat;
   };
+  const auto lets_nodes_go_back = [](MasterProcess* master) {
+    const auto status = master->is_running() ? master->status() : protocol::MasterStatus{};
+    return status.leads_root && status.formats->fleet < kNewestFormat &&
+           !*status.formats->is_finishing;
+  };
   if (std::ranges::none_of(members(), has_it)) {
     world_.log("the upgrade is to be finished");
     operator_.order(protocol::Action::kFinishUpgrade, "");
+  } else {
+    world_.require(std::ranges::none_of(members(), lets_nodes_go_back),
+                   "a master's format has risen, and the root's leader knows of no `finish`");
   }
   world_.after(world_.between(100ms, 1s), [this] { finish_upgrade(); });
 }

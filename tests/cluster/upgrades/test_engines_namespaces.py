@@ -38,7 +38,7 @@ def test_it_moves_into_its_namespace_once_the_upgrade_is_finished(
     assert read(cluster.connect(0), "model\0early") == b"block"
 
     cluster.tool("upgrade", "finish")
-    wait_until(lambda: metric(cluster.owners[0], "fleet_format") == 11, "the owner has heard")
+    wait_until(lambda: metric(cluster.owners[0], "fleet_format") == 12, "the owner has heard")
     save(cache, "late")
     with poolkv.connect(socket, PATIENCE, namespace="model") as store:
         assert read(store, "model\0late") == b"block"

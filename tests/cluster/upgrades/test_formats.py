@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import BIN, ROOT, output_of
-from released import RELEASED_BIN
+from released import RELEASE_0_2, RELEASED_BIN
 
 FORMATS = re.findall(r"^  k(\d+) = ", (ROOT / "src/base/format.h").read_text(), re.MULTILINE)
 # A template's parameter, what never leaves its process, and a kept pool's own layout.
@@ -21,16 +21,23 @@ def printed(program: Path, *arguments: str) -> list[str]:
     return output_of(str(program), *arguments).decode().splitlines()
 
 
+def bytes_of(record: list[str]) -> list[str]:
+    """Types and fields may be renamed."""
+    return [line.rpartition("=")[2] for line in record]
+
+
 @pytest.mark.parametrize("number", FORMATS)
 def test_each_format_is_as_recorded(number: str) -> None:
     assert printed(BIN.parent / "test-bin/record-format", number) == recorded(number)
 
 
 def test_the_record_of_format_10_has_the_bytes_of_release_0_1() -> None:
-    """Types and fields may have been renamed since."""
-    released = printed(RELEASED_BIN / "record-format")
-    for ours, theirs in zip(recorded("10"), released, strict=True):
-        assert ours.rpartition("=")[2] == theirs.rpartition("=")[2], f"{ours}\n{theirs}"
+    assert bytes_of(recorded("10")) == bytes_of(printed(RELEASED_BIN / "record-format"))
+
+
+def test_the_record_of_format_11_has_the_bytes_of_release_0_2() -> None:
+    released = printed(RELEASE_0_2 / "bin/record-format", "11")
+    assert bytes_of(recorded("11")) == bytes_of(released)
 
 
 def test_every_type_that_a_program_decodes_is_recorded() -> None:

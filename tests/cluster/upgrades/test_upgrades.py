@@ -31,8 +31,8 @@ StartCluster = Callable[..., Cluster]
 OLD_TOOL = str(RELEASED_BIN / "poolkv")
 KEYS = [f"key {index}" for index in range(200)]
 # As release 0.1 words them.
-LATER_WIRE = "it speaks wire version 11 and this program speaks 10"
-LATER_DISK = "has format 11, and this program reads only format 7"
+LATER_WIRE = "it speaks wire version 12 and this program speaks 10"
+LATER_DISK = "has format 12, and this program reads only format 7"
 
 OLD_WORKER = """
 import poolkv, sys
@@ -88,7 +88,7 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     # The owner first falls back to format 10, and must not stay there.
     restart_as(BIN, cluster, o0, m0, m1)
     assert "upgrade these: m2, o1, o2\n" in refusal_to_finish(cluster)
-    assert formats_of(cluster) == {"m0": 11, "m1": 11, "m2": 10, "o0": 11, "o1": 10, "o2": 10}
+    assert formats_of(cluster) == {"m0": 12, "m1": 12, "m2": 10, "o0": 12, "o1": 10, "o2": 10}
     restart_as(BIN, cluster, m2, o1)
     assert "upgrade these: o2\n" in refusal_to_finish(cluster)
     o2.terminate()
@@ -108,7 +108,7 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
         assert "No upgrade is under way" in cluster.tool("upgrade", "finish")
 
     for node in cluster.masters + cluster.owners:
-        wait_until(lambda n=node: "_fleet_format 11" in n.fetch("/metrics"), "it has heard")
+        wait_until(lambda n=node: "_fleet_format 12" in n.fetch("/metrics"), "it has heard")
     assert LATER_WIRE in complaint(OLD_TOOL, "status", "--dir", cluster.dir)
     with cluster.connect(0, "tenant") as tenant:  # The old values are the default namespace's.
         assert read(tenant, KEYS[0]) is None
@@ -130,7 +130,7 @@ def test_a_new_fleet_refuses_old_daemons_and_serves_old_workers(
     start_cluster: StartCluster,
 ) -> None:
     cluster = start_cluster(owners=3, pool_mib=16)
-    assert upgrade_status(cluster)["fleet_format"] == 11
+    assert upgrade_status(cluster)["fleet_format"] == 12
     witness, master, owner = cluster.masters[0], cluster.masters[2], cluster.owners[2]
     restart_as(BIN, cluster, witness)
     owner.terminate()
@@ -207,7 +207,7 @@ def test_old_disks_open_under_running_old_owners(
 
     cluster.tool("wait")
     assert all("read 49 groups" in master.log() for master in cluster.masters)
-    assert formats_of(cluster) == {"m0": 11, "m1": 11, "m2": 11, "o0": 10, "o1": 10}
+    assert formats_of(cluster) == {"m0": 12, "m1": 12, "m2": 12, "o0": 10, "o1": 10}
     assert cluster.status()["values"] == len(KEYS)
     check_values(cluster)
     pin_values(cluster, "later")

@@ -4,6 +4,7 @@
 #include "base/sabotage.h"
 #include "master/core/membership/heirs.h"
 #include "master/core/membership/order_checks.h"
+#include "master/core/membership/upgrade_decision.h"
 #include "protocol/upgrade.h"
 
 namespace poolkv::master {
@@ -208,9 +209,10 @@ void Root::on_relayed_roster(const protocol::SealedRelayedRoster& sealed) {
 }
 
 void Root::on_order(LinkId link, const protocol::Order& order) {
-  const bool finishes_upgrade = order.action == protocol::Action::kFinishUpgrade;
+  const bool awaits_decision = order.action == protocol::Action::kFinishUpgrade && leader_ &&
+                               leader_->proposals.format() < kNewestFormat;
   std::string fault = fault_of(order);
-  if (fault.empty() && finishes_upgrade && leader_ && leader_->proposals.format() < kNewestFormat) {
+  if (fault.empty() && awaits_decision && !is_finishing_upgrade()) {
     fault = obstacles_to(kNewestFormat, context_.format_status());
   }
   if (order.action > protocol::Action::kFinishUpgrade && leader_ &&
@@ -219,13 +221,16 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
   }
   if (!fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
+  } else if (awaits_decision) {  // It is answered when it comes again, after the rise.
+    leader_->is_finishing_upgrade = true;
   } else if (leader_) {  // Otherwise the tool sends it again, to the next leader.
     leader_->orders[order.nonce] = link;
-    if (finishes_upgrade) {
-      leader_->proposals.raise_format(kNewestFormat);
-    }
     leader_->proposals.add(order);
   }
+}
+
+bool Root::is_finishing_upgrade() const {
+  return (leader_ && leader_->is_finishing_upgrade) || has_upgrade_decision(context_.fleet.facts());
 }
 
 void Root::poll(Time now) {
@@ -262,10 +267,21 @@ void Root::poll(Time now) {
   leader_->proposals.flush(now);
 }
 
-// An entry that was to finish an upgrade can be lost in an election. The disks that it has reached
-// are closed to the old program all the same, so the only way is forward.
+// A decided upgrade waits for a node that is unheard, or has gone back. Once any disk has risen,
+// which is closed to the old program, the only way is forward.
 void Root::complete_upgrade() {
-  if (const Format format = context_.groups.format(); format > leader_->proposals.format()) {
+  Format format = context_.groups.format();
+  if (leader_->proposals.format() < kNewestFormat && is_finishing_upgrade()) {
+    leader_->is_finishing_upgrade = true;  // Later orders can push the decision out.
+    if (has_upgrade_decision(context_.fleet.facts()) || !enforced(Safeguard::kDecideBeforeRising)) {
+      if (obstacles_to(kNewestFormat, context_.format_status()).empty()) {
+        format = kNewestFormat;
+      }
+    } else if (leader_->proposals.are_all_applied()) {
+      leader_->proposals.add(upgrade_decision());
+    }
+  }
+  if (format > leader_->proposals.format()) {
     leader_->proposals.raise_format(format);
     leader_->proposals.add(Seal{});
   }

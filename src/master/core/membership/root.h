@@ -22,6 +22,7 @@ class Root : public consensus::StateMachine {
   std::optional<Term> leading_term() const;
   protocol::OwnerStatus status_of(const protocol::Member& member, Time now) const;
   std::vector<protocol::NamespaceStatus> namespaces() const;  // Without their usage.
+  bool is_finishing_upgrade() const;                          // If so, no node may go back.
   QuotaKeeper* quotas() { return leader_ ? &leader_->quotas : nullptr; }
   // Whether the masters or the shard map have changed since the last call.
   bool take_masters_changed() { return std::exchange(masters_changed_, false); }
@@ -71,6 +72,7 @@ class Root : public consensus::StateMachine {
     absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.
     LogIndex mapped{};  // The change of masters that it has answered.
     LogIndex sized{};   // The version at which it last counted the owners.
+    bool is_finishing_upgrade = false;
     Ticker reviews{50ms};
     TermSpan term_span;
   };

@@ -1,0 +1,22 @@
+// The root commits that an upgrade is to be finished before any master raises its format, since a
+// raised disk can bring the rise back at any time. See journal/bug-416-a-refused-finish.md.
+//
+// That entry is in the old format, and the old programs must keep it too. So it is an order that
+// names nobody: every release does nothing but remember its nonce.
+#pragma once
+
+#include "base/format_mark.h"
+#include "master/core/membership/fleet_state.h"
+
+namespace poolkv::master {
+
+inline protocol::Order upgrade_decision() {
+  return {.action = protocol::Action::kDrainOwner, .nonce = mark_of(kNewestFormat)};
+}
+
+inline bool has_upgrade_decision(const FleetState::Facts& facts) {
+  return std::ranges::count(facts.latest_orders, upgrade_decision().nonce,
+                            &protocol::OrderResult::nonce) > 0;
+}
+
+}  // namespace poolkv::master
