@@ -160,6 +160,8 @@ void Puts::look_later(Put& put) {
   put.reminder = context_.alarms.set(context_.now + pause, [this, &put] { look(put); });
 }
 
+// The shard has decided this write, with no effect, and would give it the same answer again. So the
+// put goes on under a new id.
 void Puts::start_again(WriteId id) {
   Put& last = puts_.at(id);
   const Time found_value = last.found_value.value_or(context_.now);
@@ -169,13 +171,6 @@ void Puts::start_again(WriteId id) {
     finish(id, is_late ? WriteOutcome::kUnverified : WriteOutcome::kBytesChanged);
     return;
   }
-  last.found_value = found_value;
-  look(renumber(last));
-}
-
-// The shard has decided this write, with no effect, and would give it the same answer again. So the
-// put goes on under a new id.
-Puts::Put& Puts::renumber(Put& last) {
   discard_copies(last, {});
   protocol::Value value = last.commit.value;
   value.id = writes_.begin(value.key);
@@ -186,34 +181,13 @@ Puts::Put& Puts::renumber(Put& last) {
                   .receipt = last.receipt,
                   .commit = {.value = value,
                              .pin = last.commit.pin,
-                             .if_absent = last.commit.if_absent,
+                             .if_absent = true,
                              .space = last.commit.space,
                              .removals = last.commit.removals},
                   .deadline = last.deadline,
-                  .found_value = last.found_value});
-  puts_.erase(last.id());
-  return put;
-}
-
-// The shard or this owner has yet to hear of a change to the put's namespace.
-void Puts::bind_again(WriteId id) {
-  Put& last = puts_.at(id);
-  if (last.receipt.is_answered() || last.copy->ended) {
-    finish(id, WriteOutcome::kTimedOut);
-    return;
-  }
-  Put& put = renumber(last);
-  put.pin_claim = {};
-  put.reminder = context_.alarms.set(context_.now + kFirstPatience, [this, &put] {
-    const protocol::Namespace& space = context_.namespaces.bound(put.deadline.worker);
-    if (space.id == protocol::kDefaultNamespace) {
-      give_up(put, WriteOutcome::kTimedOut);  // Its worker has gone.
-      return;
-    }
-    put.commit.space = space.id;
-    put.commit.removals = space.removals;
-    put.commit.pin&& pins_.is_needed(space.id) ? claim_pin(put) : place(put);
-  });
+                  .found_value = found_value});
+  puts_.erase(id);
+  look(put);
 }
 
 void Puts::place(Put& put) {
@@ -441,9 +415,6 @@ void Puts::submit(Put& put) {
     if (outcome == WriteOutcome::kKeyTaken) {
       existing_.on_key_taken();
       start_again(id);
-    } else if (outcome == WriteOutcome::kTimedOut &&
-               *puts_.at(id).commit.space != protocol::kDefaultNamespace) {
-      bind_again(id);
     } else {
       finish(id, outcome);
     }

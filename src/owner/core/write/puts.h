@@ -88,8 +88,6 @@ class Puts {
   void look_first(Put& put);
   // A put whose key was taken goes round these until it has verified a value, or has made one.
   void start_again(WriteId id);
-  void bind_again(WriteId id);
-  Put& renumber(Put& last);
   void look(Put& put);
   void look_later(Put& put);
   void leave_in_place(Put& put, const protocol::Record& record);
