@@ -93,12 +93,19 @@ Result<> DiskFiles::bypass_page_cache(DiskFile file) const {
 }
 
 Result<> DiskFiles::reserve(DiskFile file, uint64_t bytes) const {
-  // A fallocate that fails keeps what it has got, which would leave the host with no room at all.
   struct stat status {};
+  if (Result<> got = outcome(fstat(descriptor(file), &status) == 0, "examine", file); !got) {
+    return got;
+  }
+  // XFS wants free room for a fallocate even where the file has its blocks already.
+  const uint64_t taken = status.st_blocks * kStatBlockBytes;
+  if (taken >= bytes) {
+    return {};
+  }
+  // A fallocate that fails keeps what it has got, which would leave the host with no room at all.
   struct statvfs system {};
-  if (fstat(descriptor(file), &status) == 0 && fstatvfs(descriptor(file), &system) == 0 &&
-      system.f_blocks > 0) {
-    const uint64_t room = system.f_bavail * system.f_frsize + status.st_blocks * kStatBlockBytes;
+  if (fstatvfs(descriptor(file), &system) == 0 && system.f_blocks > 0) {
+    const uint64_t room = system.f_bavail * system.f_frsize + taken;
     if (room < bytes) {
       return Error{ErrorCode::kInvalidArgument, "its filesystem has room for only " +
                                                     service::format_size(room) +
