@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 
-from faults import relief, shelves
+from faults import hasty_chains, relief, shelves
 from faults.direct import await_direct_reads
 from faults.inject import disk_faults as disk
 from faults.inject import kept_pools, procedures, slips, upgrades, wrecks
@@ -453,6 +453,11 @@ def slides(rig: Rig, seconds: float):
             audit.check_pins_make_way(rig.stores[-1], rig.random)
 
 
+def hasty_restores(rig: Rig, seconds: float) -> None:
+    for _ in rounds(rig, seconds):
+        hasty_chains.run_round(rig)
+
+
 def direct_reads(rig: Rig, seconds: float) -> None:
     faults = [process.stop_worker, process.kill_worker, process.stop_owner, process.kill_machine]
     faults += [process.remove_living_owner, network.isolate_owner, process.stop_leader]
@@ -668,6 +673,11 @@ SCENARIOS = {
         long_streams, Shape(owners=6, pool="32MiB"), (Crew("streamer", threads=2, pause=0.2),)
     ),
     "direct-reads": Scenario(direct_reads, crews=RESTORERS),
+    "hasty-chains": Scenario(
+        hasty_restores,
+        Shape(owners=4, pool="256MiB"),
+        (Crew("roomy-hasty", threads=1, pause=0.05),),
+    ),
     "direct-storm": Scenario(storm, crews=RESTORERS),
     "overload": Scenario(overload, SMALL_POOLS, (FLOOD, Crew("contested", threads=2))),
     "dead-holders": Scenario(dead_holders, crews=(Crew(), Crew("flood", threads=2, pause=0.05))),

@@ -196,6 +196,9 @@ Link::Next Link::turn() {
 }
 
 void Link::close() {
+  if (is_lent_) {
+    return;  // The worker finds out if it is broken. The turn after its return decides anew.
+  }
   if (channel_) {
     thread_.load()->forget(channel_->socket());
     if (was_lent_) {

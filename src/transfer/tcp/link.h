@@ -52,7 +52,9 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   // The rest are for the thread whose turn it is.
   Urgency lane() const { return lane_; }
   bool is_lent() const { return is_lent_; }
-  void set_lent(bool lent);  // Input gives a lent link no turn.
+  // Input gives a lent link no turn, and nothing closes it: the loan has its socket's number.
+  void set_lent(bool lent);
+  bool is_backed_up() const { return signed_bytes_ > 0; }  // The socket has refused some frames.
   void open(Channel channel);
   void join_lane(Urgency lane);
   // A link that turns busy moves to an idler thread, if its own has other busy links.

@@ -55,7 +55,8 @@ std::optional<PullLink::Lent> PullLink::lend() {
   write_now([&] {
     const std::lock_guard lock(inbox_mutex_);
     take_handback();
-    if (!is_retired_ && receipts_.empty() && new_pieces_.empty() && !is_within_chunk()) {
+    if (!is_retired_ && receipts_.empty() && new_pieces_.empty() && !is_within_chunk() &&
+        !is_backed_up()) {
       set_lent(true);
       lent = {{.link = {.reply_key = channel_->incoming_mac().key(),
                         .replies = replies_->position(),
@@ -140,7 +141,7 @@ bool PullLink::prepare() {
     }
     due_ = due;
   }
-  return is_lent() || (now < due_.load() && !is_retired_);
+  return now < due_.load() && !is_retired_;
 }
 
 Link::Next PullLink::exchange() {
@@ -151,11 +152,8 @@ Link::Next PullLink::exchange() {
   }
   send_asks();
   const Next after_writing = write_outbox();
-  if (is_lent()) {  // The worker finds out if it is broken.
-    return after_writing == Next::kClose ? Next::kAwaitInput : after_writing;
-  }
-  if (after_writing == Next::kClose) {
-    return Next::kClose;
+  if (is_lent() || after_writing == Next::kClose) {
+    return after_writing;
   }
   const Next after_reading = read_replies();
   end_run_of_events();

@@ -1,6 +1,7 @@
 // Two owners' transports, with the test as the worker that is lent a link.
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <thread>
@@ -103,6 +104,20 @@ TEST_F(LentLinksTest, PullsDoNotWaitForAWorkerAndItsLinkCanBeCutOff) {
   give_back(Outcome::kBroken);
   pollfd end{socket_.get(), POLLRDHUP, 0};
   EXPECT_EQ(poll(&end, 1, 60'000), 1);
+}
+
+// As when the source is cut off: it takes none of the requests, and they pass the outbox's limit.
+TEST_F(LentLinksTest, KeepTheirSocketsUntilTheyAreBackWhateverHappens) {
+  ASSERT_EQ(shutdown(socket_.get(), SHUT_WR), 0);
+  const Route route{source_.peer().incarnation, value_.key, value_.id, value_.size};
+  transport_.ask(link_.loan, std::vector<Part>(400'000, {route, 0, value_.size}));
+  transport_.flush();
+  for (int turn = 0; turn < 20; ++turn) {
+    EXPECT_EQ(pull(), PullResult::kComplete);
+  }
+
+  give_back(Outcome::kSilent, link_.replies);
+  EXPECT_EQ(pull(), PullResult::kComplete);
 }
 
 class LentLinksToADisk : public LentLinksTest {
