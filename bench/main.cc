@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "bench/common/command.h"
+#include "service/command_line.h"
 
 namespace poolkv::bench {
 namespace {
@@ -80,7 +81,11 @@ int parse_and_run(int argc, char** argv) {
     commands[name]->declare(flags);
     subcommand->add_option("--json", json_path, "Write the report to this file as JSON");
   }
-  CLI11_PARSE(parser, argc, argv);
+  try {
+    service::parse_command_line(parser, {argv + 1, argv + argc});
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error);
+  }
   return run(*commands.at(parser.get_subcommands().front()->get_name()), json_path);
 }
 

@@ -7,10 +7,11 @@
 namespace poolkv::service {
 namespace {
 
-bool append_texts(const toml::node& node, std::vector<std::string>& texts) {
+bool append_texts(const toml::node& node, ConfigValue& value) {
+  std::vector<std::string>& texts = value.texts;
   if (const auto* array = node.as_array()) {
     return std::ranges::all_of(*array,
-                               [&](const toml::node& each) { return append_texts(each, texts); });
+                               [&](const toml::node& each) { return append_texts(each, value); });
   }
   if (const auto* text = node.as_string()) {
     texts.push_back(text->get());
@@ -18,6 +19,7 @@ bool append_texts(const toml::node& node, std::vector<std::string>& texts) {
     texts.push_back(std::to_string(number->get()));
   } else if (const auto* truth = node.as_boolean()) {
     texts.emplace_back(truth->get() ? "true" : "false");
+    value.is_boolean = true;
   } else {
     return false;
   }
@@ -42,7 +44,11 @@ Result<Config> read_config_file(const std::string& path) {
   for (const auto& [key, node] : table) {
     std::string name(key.str());
     std::ranges::replace(name, '_', '-');
-    if (!append_texts(node, config["--" + name])) {
+    const auto [entry, is_new] = config.try_emplace("--" + name);
+    if (!is_new) {
+      return error_at(path, node.source(), "'" + name + "' is given twice, with - and with _");
+    }
+    if (!append_texts(node, entry->second)) {
       return error_at(path, node.source(),
                       "'" + name + "' must be a string, a whole number, true, false or a list");
     }

@@ -8,9 +8,13 @@
 
 namespace poolkv::service {
 
-// A TOML file's values as a command line would give them: `data_dir` and `data-dir` both become
-// "--data-dir", and an array becomes one text for each element.
-using Config = std::map<std::string, std::vector<std::string>>;
+struct ConfigValue {
+  std::vector<std::string> texts;  // As a command line would give them: one for each of an array.
+  bool is_boolean = false;
+};
+
+// A TOML file's values, by flag: `data_dir` and `data-dir` both become "--data-dir".
+using Config = std::map<std::string, ConfigValue>;
 
 Result<Config> read_config_file(const std::string& path);
 

@@ -18,6 +18,9 @@
 namespace poolkv::service {
 namespace {
 
+// Anything longer has lost its unit: a bare number means seconds.
+constexpr Duration kLongestSpin = 1s;
+
 Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
@@ -127,7 +130,7 @@ Result<std::vector<std::string>> masters_in_config(const std::string& path) {
     return config.error();
   }
   std::vector<std::string> listed;
-  for (const std::string& text : (*config)["--masters"]) {
+  for (const std::string& text : (*config)["--masters"].texts) {
     std::istringstream list(text);
     for (std::string master; std::getline(list, master, ',');) {
       listed.push_back(master);
@@ -159,6 +162,10 @@ Result<> prepare_process(const DaemonOptions& options) {
   }
   if (auto done = check_name("zone", options.zone); !done && !options.zone.empty()) {
     return done.error();
+  }
+  if (options.spin > kLongestSpin) {
+    return invalid(fmt::format("--spin is {}, and must be at most {}; write one like 20ms",
+                               format_duration(options.spin), format_duration(kLongestSpin)));
   }
   return start_logging(options);
 }

@@ -1,8 +1,12 @@
 #include "service/flags.h"
 
+#include <fmt/core.h>
+
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <iostream>
 
+#include "service/command_line.h"
 #include "service/config_file.h"
 
 namespace poolkv::service {
@@ -43,7 +47,8 @@ CLI::Option* declare(CLI::App& app, const Flags::Flag& flag) {
 }
 
 Result<> assign(const Flags::Flag& flag, const std::vector<std::string>& texts) {
-  if (texts.empty() && flag.is_required) {
+  const bool is_blank = texts.empty() || (flag.name.starts_with("--") && texts.back().empty());
+  if (is_blank && flag.is_required) {
     return usage_error(flag.name + " is required: " + flag.help);
   }
   if (flag.is_given != nullptr) {
@@ -57,21 +62,39 @@ Result<> assign(const Flags::Flag& flag, const std::vector<std::string>& texts) 
   return {};
 }
 
+// Empty if a file may give the flag this value.
+std::string_view misfit(const Flags::Flag& flag, const ConfigValue& value) {
+  if (!flag.is_list && value.texts.size() != 1) {
+    return "takes one value, and no list";
+  }
+  if (value.is_boolean && !flag.type.empty()) {
+    return "is no switch; give it a value, or leave it out";
+  }
+  if (flag.is_for_one_start && value.texts.front() != "false") {
+    return "would act at every start; give it once, on the command line";
+  }
+  return {};
+}
+
 Result<> assign_all(const std::vector<Flags::Flag>& flags, const CLI::App& app,
                     const std::string& config_path) {
   Result<Config> config = config_path.empty() ? Config() : read_config_file(config_path);
   if (!config) {
     return config.error();
   }
-  for (const auto& [name, texts] : *config) {
-    if (std::ranges::find(flags, name, &Flags::Flag::name) == flags.end()) {
+  for (const auto& [name, value] : *config) {
+    const auto flag = std::ranges::find(flags, name, &Flags::Flag::name);
+    if (flag == flags.end()) {
       return usage_error(config_path + ": unknown key '" + name.substr(2) +
                          "'; the keys are the flags that --help lists");
+    }
+    if (const std::string_view why = misfit(*flag, value); !why.empty()) {
+      return usage_error(fmt::format("{}: '{}' {}", config_path, name.substr(2), why));
     }
   }
   for (const Flags::Flag& flag : flags) {
     const std::vector<std::string>& given = app.get_option(flag.name)->results();
-    if (auto done = assign(flag, given.empty() ? (*config)[flag.name] : given); !done) {
+    if (auto done = assign(flag, given.empty() ? (*config)[flag.name].texts : given); !done) {
       return done;
     }
   }
@@ -97,6 +120,20 @@ Flags::Flag& Flags::add(std::string name, std::string& value, std::string help) 
     return Result<>();
   };
   return flags_.emplace_back(Flag{std::move(name), std::move(help), "TEXT", value, set});
+}
+
+Flags::Flag& Flags::add_folder(std::string name, std::string& path, std::string help) {
+  const Setter set = [&path](const std::string& text) -> Result<> {
+    // Only an odd one is looked for, since a disk may hang.
+    const bool is_odd = text.starts_with('~') || text.find(',') != std::string::npos;
+    if (std::error_code unknown; is_odd && !std::filesystem::exists(text, unknown)) {
+      return usage_error("give one folder, in full, with no ',' or '~'; or make '" + text +
+                         "' first, if that is its name");
+    }
+    path = text;
+    return {};
+  };
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), "FOLDER", path, set});
 }
 
 Flags::Flag& Flags::add_choice(std::string name, std::string& value,
@@ -160,7 +197,7 @@ Flags::Flag& Flags::add_number(Flag flag, uint64_t least, uint64_t most,
   return flags_.emplace_back(std::move(flag));
 }
 
-std::optional<int> Flags::parse(std::vector<std::string> arguments) const {
+std::optional<int> Flags::parse(const std::vector<std::string>& arguments) const {
   CLI::App app(summary_, program_);
   app.set_version_flag("--version", "poolkv " POOLKV_VERSION);
   if (config_path_ != nullptr) {
@@ -170,8 +207,7 @@ std::optional<int> Flags::parse(std::vector<std::string> arguments) const {
     declare(app, flag);
   }
   try {
-    std::ranges::reverse(arguments);
-    app.parse(arguments);
+    parse_command_line(app, arguments);
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {

@@ -35,8 +35,10 @@ class Flags {
     bool is_required = false;
     std::string variable;
     bool* is_given = nullptr;
+    bool is_for_one_start = false;
 
     void required() { is_required = true; }
+    void for_one_start() { is_for_one_start = true; }  // So it is refused in a file.
     void note_if_given(bool& note) { is_given = &note; }
     Flag& or_from(std::string environment_variable);
   };
@@ -47,6 +49,9 @@ class Flags {
   Flag& add(std::string name, std::string& value, std::string help);
   Flag& add(std::string name, bool& value, std::string help);
   Flag& add(std::string name, Duration& value, std::string help);  // "500ms", "30s"
+
+  // One that the program makes if it is missing, so that a slip would go unnoticed.
+  Flag& add_folder(std::string name, std::string& path, std::string help);
 
   Flag& add_choice(std::string name, std::string& value, std::vector<std::string> choices,
                    std::string help);
@@ -74,7 +79,7 @@ class Flags {
 
   // `arguments` are without the program's name. If there is a result, then help or an error has
   // been printed, and the program should exit with that status.
-  std::optional<int> parse(std::vector<std::string> arguments) const;
+  std::optional<int> parse(const std::vector<std::string>& arguments) const;
   std::optional<int> parse(int argc, char** argv) const { return parse({argv + 1, argv + argc}); }
 
  private:

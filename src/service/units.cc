@@ -18,7 +18,11 @@ constexpr Unit kBinarySizes[] = {
 constexpr Unit kKubernetesSizes[] = {
     {"Ti", 0x1p40}, {"Gi", 0x1p30}, {"Mi", 0x1p20}, {"Ki", 0x1p10}};
 constexpr Unit kDecimalSizes[] = {{"TB", 1e12}, {"GB", 1e9}, {"MB", 1e6}, {"KB", 1e3}, {"", 1}};
+constexpr Unit kNoUnit[] = {{"", 1}};
 constexpr Unit kDurations[] = {{"h", 3600e9}, {"m", 60e9}, {"s", 1e9}, {"ms", 1e6}, {"", 1e9}};
+
+// Whoever writes less has MiB or GiB in mind.
+constexpr uint64_t kLeastBareSize = 1000;
 
 std::optional<uint64_t> parse_in(std::span<const Unit> units, std::string_view text) {
   double number = 0;
@@ -50,6 +54,11 @@ std::optional<uint64_t> parse_number(std::string_view text) {
 }
 
 Result<uint64_t> parse_size(std::string_view text) {
+  if (const std::optional<uint64_t> bare = parse_in(kNoUnit, text);
+      bare > 0U && bare < kLeastBareSize) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("'{0}' has no unit; write one like {0}MiB, or {0}B for bytes", text)};
+  }
   using Units = std::span<const Unit>;
   for (const Units units : {Units(kBinarySizes), Units(kKubernetesSizes), Units(kDecimalSizes)}) {
     if (const auto bytes = parse_in(units, text)) {

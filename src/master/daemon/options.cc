@@ -9,7 +9,8 @@ namespace poolkv::master {
 
 void add_flags(service::Flags& flags, Options& options) {
   service::add_daemon_flags(flags, options.daemon);
-  flags.add("--data-dir", options.data_dir, "the folder for its log and snapshots").required();
+  flags.add_folder("--data-dir", options.data_dir, "the folder for its log and snapshots")
+      .required();
   flags.add("--link-threads", options.link_threads,
             "threads that share the owners' links; by default, one for each 160 owners, up to "
             "three quarters of the cores",

@@ -23,6 +23,12 @@ bool is_v4(const Address& address) {
   return address.storage.ss_family == AF_INET;
 }
 
+// The resolver would take 127.0.0.010 for 127.0.0.8, and 10.1.2 for 10.1.0.2.
+bool is_misleading_ip(const std::string& host) {
+  in_addr parsed{};
+  return inet_aton(host.c_str(), &parsed) != 0 && inet_pton(AF_INET, host.c_str(), &parsed) != 1;
+}
+
 Result<Address> look_up(std::string_view text, int flags) {
   const auto parts = split_address(text);
   if (!parts) {
@@ -92,6 +98,11 @@ Result<HostAndPort> split_address(std::string_view text) {
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
+  }
+  if (colon != std::string_view::npos && is_misleading_ip(std::string(host))) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        "'" + std::string(text) + "' is not an address: write four numbers, with no leading zeros"};
   }
   if (colon != std::string_view::npos && !host.empty()) {
     const std::string_view digits = text.substr(colon + 1);

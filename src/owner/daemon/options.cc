@@ -28,13 +28,15 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
   flags.add("--cache-only", options.cache_only,
             "hold no saved copies, as on a host that only routes");
-  flags.add("--disk", options.disk, "a folder on a local SSD, to keep saved copies in as well");
+  flags.add_folder("--disk", options.disk,
+                   "a folder on a local SSD, to keep saved copies in as well");
   flags.add_size("--disk-size", options.disk_bytes, "how much room to take there");
   flags.add_size("--disk-write-limit", options.disk_write_limit,
                  "how much to write there each second, on average; 0 for no limit");
   flags.add("--keeper", options.keeper,
             "poolkv-keeper's socket, if not --socket with .keeper added");
-  flags.add("--fresh", options.fresh, "drop all values that the keeper and the disk hold");
+  flags.add("--fresh", options.fresh, "drop all values that the keeper and the disk hold")
+      .for_one_start();
   flags.add("--restart-at-sigterm", options.restart_at_sigterm,
             "take SIGTERM for SIGUSR2 if the keeper still runs this much later; 0 for never");
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
@@ -58,6 +60,10 @@ void add_flags(service::Flags& flags, Options& options) {
 }
 
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening) {
+  if (options.machine.empty()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "--machine is empty; name the machine, or leave it out for the host's name"};
+  }
   std::string address = options.advertise;
   if (address.empty()) {
     address = listening.is_wildcard() ? host_name() + ":" + std::to_string(listening.port())
@@ -67,6 +73,10 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   const Result<net::Address> resolved = net::resolve_address(address);
   if (!resolved) {
     return Error{resolved.error().code, "--advertise: " + resolved.error().message};
+  }
+  if (!options.advertise.empty() && (resolved->port() == 0 || resolved->is_wildcard())) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "--advertise: nobody can dial " + address + "; give this host's IP and port"};
   }
   // Debian gives a host's own name a loopback address.
   if (resolved->is_loopback() && !listening.is_loopback() && !net::parse_address(address)) {

@@ -33,7 +33,7 @@ def put_all(fleet: Cluster) -> None:
 def test_a_whole_fleet_is_shut_down_and_has_every_value_again(
     start_cluster: Start, at_once: int
 ) -> None:
-    fleet = start_with_disks(start_cluster, "64MiB", owners=4, flags="--disk-write-limit 1")
+    fleet = start_with_disks(start_cluster, "64MiB", owners=4, flags="--disk-write-limit 1B")
     put_all(fleet)
     assert metric(fleet.owners[0], "disk_skipped_bytes_total") > 0
     for first in range(0, len(fleet.owners), at_once):

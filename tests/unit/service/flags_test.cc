@@ -17,7 +17,10 @@ class FlagsTest : public testing::Test {
  protected:
   FlagsTest() {
     flags_.allow_config_file(given_path_);
-    flags_.add("--data-dir", dir_, "a folder").required();
+    flags_.add_folder("--data-dir", dir_, "a folder").required();
+    flags_.add("--zone", zone_, "a text");
+    flags_.add("WORD", word_, "a text that is known by its position");
+    flags_.add("--fresh", fresh_, "an order").for_one_start();
     flags_.add_size("--pool", pool_, "a size");
     flags_.add("--replicas", replicas_, "a number", 1, 4);
     flags_.add("--masters", masters_, "a list");
@@ -40,6 +43,9 @@ class FlagsTest : public testing::Test {
   Flags flags_{"program", "Does things."};
   std::string given_path_;
   std::string dir_;
+  std::string zone_ = "default";
+  std::string word_;
+  bool fresh_ = false;
   uint64_t pool_ = 0;
   uint8_t replicas_ = 2;
   std::vector<std::string> masters_;
@@ -69,6 +75,42 @@ TEST_F(FlagsTest, EveryMistakeIsNamed) {
   EXPECT_THAT(parse({}, "pol = 1"), HasSubstr("unknown key 'pol'"));
   EXPECT_THAT(parse({}, "\npool = 1GiB"), HasSubstr(path_ + ":2: "));
   EXPECT_THAT(parse({}, "[owner]\npool = 1"), HasSubstr("'owner' must be"));
+}
+
+TEST_F(FlagsTest, AnEmptyValueLeavesTheNextWordAlone) {
+  EXPECT_EQ(parse({"--data-dir=d=", "--zone=", "--insecure", "--zone=", "word"}, "zone = 'z'"), "");
+  EXPECT_EQ(dir_, "d=");
+  EXPECT_EQ(zone_, "");
+  EXPECT_EQ(word_, "word");
+  EXPECT_TRUE(insecure_);
+}
+
+TEST_F(FlagsTest, AMissingValueIsRefused) {
+  EXPECT_THAT(parse({"--data-dir=d", "--zone", "--insecure"}),
+              HasSubstr("--zone: it has no value"));
+  EXPECT_THAT(parse({"--data-dir=d", "--zone", "--pool=1GiB"}), HasSubstr("has no value"));
+  EXPECT_THAT(parse({"--data-dir=d", "--zone", "--", "word"}), HasSubstr("has no value"));
+  EXPECT_THAT(parse({"--data-dir=d", "--insecure="}), HasSubstr("neither true nor false"));
+  EXPECT_THAT(parse({"--data-dir=", "--insecure"}), HasSubstr("--data-dir is required"));
+}
+
+TEST_F(FlagsTest, AValueMayLookLikeAFlag) {
+  EXPECT_EQ(parse({"--data-dir", "--other=", "--zone=--insecure", "--", "--pool="}), "");
+  EXPECT_EQ(dir_, "--other=");
+  EXPECT_EQ(zone_, "--insecure");
+  EXPECT_EQ(word_, "--pool=");
+}
+
+TEST_F(FlagsTest, WhatCannotBeMeantIsRefused) {
+  EXPECT_THAT(parse({}, "data_dir = ['a', 'b']"), HasSubstr("'data-dir' takes one value"));
+  EXPECT_THAT(parse({}, "zone = []"), HasSubstr("'zone' takes one value"));
+  EXPECT_THAT(parse({}, "data_dir = 'a'\ndata-dir = 'b'"), HasSubstr("given twice"));
+  EXPECT_THAT(parse({}, "data_dir = false"), HasSubstr("is no switch"));
+  EXPECT_THAT(parse({}, "data_dir = '/a,/b'"), HasSubstr("give one folder"));
+  EXPECT_THAT(parse({}, "data_dir = '~/a'"), HasSubstr("give one folder"));
+  EXPECT_THAT(parse({}, "data_dir = 'a'\npool = 256"), HasSubstr("has no unit"));
+  EXPECT_THAT(parse({}, "data_dir = 'a'\nfresh = true"), HasSubstr("at every start"));
+  EXPECT_EQ(parse({"--fresh"}, "data_dir = ['a']\nfresh = false\npool = '256B'"), "");
 }
 
 TEST(Units, TakeOnlyWhatMakesSense) {
