@@ -42,6 +42,12 @@ Result<std::string> copies_left(std::optional<Incarnation>& leaver,
     if (member.state == protocol::OwnerState::kDraining && !report.leaving) {
       return std::string("it has not heard of the drain yet, and may still take new copies");
     }
+    if (member.state == protocol::OwnerState::kDraining && is_reclaiming(member)) {
+      return fmt::format(
+          "it holds {} copies, and has yet to take back what its last run left; `poolkv status` "
+          "shows how its disk is",
+          copies);
+    }
     if (copies > 0) {
       return fmt::format("it holds {} copies, and other machines must have room for them", copies);
     }

@@ -154,8 +154,7 @@ void Daemon::collect(service::Metrics& metrics) {
   const uint64_t unread_bytes = core_.prefetches().held_bytes();
   const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.fleet_selector().foreign_links().size();
-  const protocol::Member* self = core_.fleet().find(report.incarnation);
-  const bool is_pool_known = self != nullptr && self->pool->last_id != protocol::PoolId{};
+  const bool is_pool_known = core_.fleet().is_pool_known();
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",

@@ -35,13 +35,21 @@ void Daemon::stop_when_ready_for_restart() {
   }
   tend_pool();
   bool may_stop = false;
+  bool is_pool_known = false;
   tell([&](Time now) {
     has_announced_restart_ =
         is_pool_kept_ && (has_announced_restart_ || core_.announce_restart(now));
     may_stop = has_announced_restart_ && core_.may_stop_for_restart(now);
+    is_pool_known = core_.fleet().is_pool_known();
   });
   if (may_stop) {
     exit_and_keep_pool();
+  }
+  if (const Time now = Clock::now();
+      !is_pool_known && now > *restart_from_ + 1s && complaints_.due(now)) {
+    spdlog::warn(
+        "the restart waits until the masters have heard of the keeper, or the next run would have "
+        "to drop the pool. Bring them back");
   }
   if (!has_announced_restart_) {
     spdlog::warn("a restart cannot keep this pool, since {}",

@@ -251,6 +251,26 @@ def test_a_keeper_that_is_replaced_is_given_the_pool_and_the_workers(start):
     assert contents(owner) == VALUES
 
 
+def test_a_restart_waits_until_the_masters_have_heard_of_the_keeper(start):
+    cluster = start()
+    (master,), (owner,), (keeper,) = cluster.masters, cluster.owners, cluster.keepers
+    keeper.kill()
+    owner.restart()
+    await_keeper(owner, is_kept=False)
+    with owner.connect() as store:
+        for key, value in VALUES.items():
+            put_eventually(store, key, value, pin=True)
+    master.kill()
+    keeper.restart()
+    wait_until(lambda: "handed the pool" in owner.log(), "the keeper has the pool")
+    os.kill(owner.pid, signal.SIGUSR2)
+    wait_until(lambda: "restart waits" in owner.log() or not owner.is_running(), "it has chosen")
+    master.restart()
+    assert not owner.exit_status()
+    come_back(owner)
+    assert contents(owner) == VALUES
+
+
 def outrun(owner: Node) -> None:
     """Workers come and go until the socket of its paused keeper is full."""
 

@@ -157,7 +157,7 @@ TEST_F(DiskRestarts, AnUnclosedDiskWaitsForTheOrderThroughEveryRestart) {
   EXPECT_FALSE(finishes(0));
   EXPECT_TRUE(*report().awaits_order);
   EXPECT_EQ(count_readable(), 4) << "from the other holder";
-  EXPECT_EQ(status(0).copies, 0);
+  EXPECT_EQ(*report().reclaimed_copies + report().disk->copies + report().saved_bytes, 0);
 
   order(protocol::Action::kReclaimDisks);
   EXPECT_TRUE(finishes(0));
@@ -328,6 +328,21 @@ TEST_F(Shutdowns, AnOrderedDrainWaitsForWhatIsOnlyOnTheDisk) {
   EXPECT_FALSE(report().is_spent);
   ASSERT_TRUE(goes(0, 120s));
   EXPECT_EQ(report().saved_bytes + report().disk->copies, 0);
+}
+
+TEST_F(Shutdowns, AnOrderedDrainWaitsForADiskThatIsStillOpening) {
+  put_more(16);
+  const uint64_t copies = status(0).copies;
+  ASSERT_TRUE(goes(0));
+  rig_.drive(0).set_hanging(true);
+  rig_.restart(0);
+  rig_.pass(7s);
+  order(protocol::Action::kDrainOwner, status(0).member.identity.name);
+  ASSERT_TRUE(report().leaving);
+  EXPECT_FALSE(report().is_spent);
+  EXPECT_EQ(status(0).copies, copies);
+  rig_.drive(0).set_hanging(false);
+  EXPECT_TRUE(within(30s, [&] { return report().is_spent && status(0).copies == 0; }));
 }
 
 TEST(MasterRuns, CountOnlyIfTheyAreMostVotersOfEveryGroup) {

@@ -116,6 +116,11 @@ protocol::PoolId Fleet::kept_pool() const {
   return is_kept ? pool_ : protocol::PoolId{};
 }
 
+bool Fleet::is_pool_known() const {
+  const Member* self = find(context_.self);
+  return self != nullptr && pool_ != protocol::PoolId{} && self->pool->last_id == pool_;
+}
+
 // Before the root hears of the pool, so that no heir ever has the bytes without the observed
 // commits.
 void Fleet::mark_table() {

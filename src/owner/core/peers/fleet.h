@@ -54,6 +54,8 @@ class Fleet {
   protocol::PoolId pool() const { return pool_; }
   // Zero unless a successor could reclaim it.
   protocol::PoolId kept_pool() const;
+  // Whether the root has committed this pool's id, and so would take a successor for an heir.
+  bool is_pool_known() const;
   // Whether it has yet to register with its predecessor's pool, which a successor could do as well.
   bool is_heir_to_be() const {
     return has_inherited_ && is_pool_kept_ && context_.self == Incarnation{};

@@ -164,9 +164,7 @@ void KeptDisk::sync() {
 }
 
 bool KeptDisk::outlives_run() const {
-  const protocol::Member* self = fleet_.find(context_.self);
-  return stage_ == Stage::kOwn && !has_failed_ && self != nullptr &&
-         self->pool->last_id == fleet_.pool();
+  return stage_ == Stage::kOwn && !has_failed_ && fleet_.is_pool_known();
 }
 
 bool KeptDisk::is_closing() const {

@@ -32,6 +32,9 @@ bool Restart::announce() {
 }
 
 void Restart::step() {
+  if (!fleet_.is_pool_known()) {
+    return;
+  }
   if (stage_ == Stage::kAnnounced && !fleet_.is_present(context_.self)) {
     stage_ = Stage::kCommitted;
     until_ = context_.now + kTimeToSpread;

@@ -5,7 +5,8 @@
 namespace poolkv::owner {
 
 // A stop that leaves the pool to a successor, and so moves nothing. To be killed at any step of it
-// is as safe: the steps only spare other hosts a wait, and the masters a repair.
+// is as safe: the steps only spare other hosts a wait, and the masters a repair. But it waits for
+// as long as the root has not heard of the pool, since a successor would have to drop that.
 class Restart {
  public:
   Restart(const Context& context, Fleet& fleet, KeptDisk& disk)

@@ -187,7 +187,9 @@ bool GracefulStop::is_drained() const {
 bool GracefulStop::is_or_may_be_holder() const {
   using enum DiskStage;
   const auto is_on_disk = [&](DiskStage stage) { return copies_.disk().count(stage) > 0; };
-  return std::ranges::any_of(std::array{kFound, kClaimed, kSaved, kEvicting}, is_on_disk) ||
+  const protocol::Member* self = fleet_.find(context_.self);
+  return (self != nullptr && is_reclaiming(*self)) ||
+         std::ranges::any_of(std::array{kFound, kClaimed, kSaved, kEvicting}, is_on_disk) ||
          std::ranges::any_of(copies_.by_slot(), [](const Copy& copy) {
            return !copy.ended && (copy.offers > 0 || copy.role == Role::kSaved);
          });

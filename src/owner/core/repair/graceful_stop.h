@@ -37,7 +37,7 @@ class GracefulStop {
   size_t copies_to_move() const;  // A value that is in both tiers has two.
   // Whether nothing is saved here any more, or too few machines are left to take more of it.
   bool is_drained() const;
-  // Whether any copy is saved here, or has been offered to a write that is undecided.
+  // Whether any copy is saved here, may yet be inherited, or is offered to an undecided write.
   bool is_or_may_be_holder() const;
   // How many values might end with it.
   size_t last_copies() const;
