@@ -3,6 +3,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "base/system.h"
 #include "bench/common/command.h"
 #include "service/command_line.h"
 
@@ -93,6 +94,7 @@ int parse_and_run(int argc, char** argv) {
 }  // namespace poolkv::bench
 
 int main(int argc, char** argv) {
+  poolkv::reserve_standard_streams();
   std::signal(SIGPIPE, SIG_IGN);
   return poolkv::bench::parse_and_run(argc, argv);
 }

@@ -33,6 +33,14 @@ Error errno_error(std::string_view what) {
   return {ErrorCode::kSystem, std::string(what) + ": " + reason};
 }
 
+void reserve_standard_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) {
+      open("/", O_PATH);  // It takes the lowest free number.
+    }
+  }
+}
+
 void allow_many_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

@@ -28,6 +28,10 @@ class Fd {
 // "`what`: " and the text of errno.
 Error errno_error(std::string_view what);
 
+// Call before any file is opened, which would take the number of a standard stream that is closed,
+// and get all that is printed. Such a stream still fails when it is used.
+void reserve_standard_streams();
+
 // Raises this process's limit on open files as far as it is allowed to.
 void allow_many_descriptors();
 

@@ -1,6 +1,8 @@
 // The tool's commands. Each declares its flags, parses its arguments and returns its exit status.
 #pragma once
 
+#include <iostream>
+
 #include "admin/status.h"
 #include "service/flags.h"
 
@@ -46,9 +48,25 @@ int reset(Flags& flags, const Arguments& arguments);
 // upgrade_commands.cc
 int upgrade(Flags& flags, const Arguments& arguments);
 
+// On standard error. Unlike fmt::print, it goes on if that cannot be written.
+inline void remark(std::string_view text) {
+  std::cerr << "poolkv: " + std::string(text) + "\n";
+}
+
 inline int exit_status(const Result<>& result) {
   return result ? 0 : complain(result.error());
 }
+
+class FleetIdFlag {
+ public:
+  explicit FleetIdFlag(Flags& flags);
+
+  // Once it has been parsed. Zero if any fleet will do.
+  Result<protocol::FleetId> id() const;
+
+ private:
+  std::string text_;
+};
 
 // The flags that say how to reach the masters.
 class FleetFlags {
@@ -62,7 +80,7 @@ class FleetFlags {
   std::string dir_;
   std::vector<std::string> masters_;
   std::string credentials_;
-  std::string fleet_;
+  FleetIdFlag fleet_;
 };
 
 // For the commands that talk to the masters: adds those flags, parses, and runs `body`.

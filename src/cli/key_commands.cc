@@ -11,13 +11,32 @@
 #include "base/system.h"
 #include "cli/commands.h"
 #include "cli/local/cluster.h"
+#include "client/attach/handshake.h"
 
 namespace poolkv::cli {
 namespace {
 
+Result<> check_fleet(const std::string& socket, protocol::FleetId wanted, Duration timeout) {
+  if (wanted == protocol::FleetId{}) {
+    return {};
+  }
+  client::Deadline deadline(timeout);
+  const Result<client::Handover> owner = client::shake_hands(socket, deadline);
+  if (!owner) {
+    return owner.error();
+  }
+  if (const protocol::FleetId found = fleet_id(owner->settings); found != wanted) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("the owner at {} is of another fleet, {}; --fleet or $POOLKV_FLEET "
+                             "asks for {}",
+                             socket, admin::name_of(found), admin::name_of(wanted))};
+  }
+  return {};
+}
+
 // What the four commands have in common.
 struct KeyCommand {
-  explicit KeyCommand(Flags& flags) : flags_(flags) {
+  explicit KeyCommand(Flags& flags) : flags_(flags), fleet_(flags) {
     flags.add("KEY", key, "1 to 1024 bytes").required();
     flags.add("--socket", socket_, "the socket of this host's owner").or_from("POOLKV_SOCKET");
     flags.add("--dir", dir_, "or else the folder of a cluster that `poolkv up` started");
@@ -38,7 +57,7 @@ struct KeyCommand {
     if (!answer) {
       return complain(answer.error());
     }
-    fmt::print(stderr, "poolkv: not found: {}\n", key);
+    remark("not found: " + key);
     return kExitNotFound;
   }
 
@@ -51,7 +70,14 @@ struct KeyCommand {
       return Error{ErrorCode::kInvalidArgument,
                    "say which owner, with --socket, $POOLKV_SOCKET or --dir"};
     }
-    return dir_.empty() ? Client::connect(socket_, options_, timeout) : connect_in_dir();
+    return dir_.empty() ? connect_to(socket_) : connect_in_dir();
+  }
+
+  // The check comes first, since to connect may make a namespace.
+  Result<Client> connect_to(const std::string& socket) const {
+    const Result<protocol::FleetId> wanted = fleet_.id();
+    const Result<> checked = wanted ? check_fleet(socket, *wanted, timeout) : wanted.error();
+    return checked ? Client::connect(socket, options_, timeout) : checked.error();
   }
 
   // Any owner that is up will do. A socket that names none of them is another cluster's, left in
@@ -62,24 +88,25 @@ struct KeyCommand {
       return cluster.error();
     }
     if (std::ranges::count(cluster->owners, socket_, &local::Node::socket) > 0) {
-      return Client::connect(socket_, options_, timeout);
+      return connect_to(socket_);
     }
     Result<Client> client = Error{ErrorCode::kSystem, "the cluster in " + dir_ + " has no owners"};
     for (auto owner = cluster->owners.begin(); !client && owner != cluster->owners.end(); ++owner) {
-      client = Client::connect(owner->socket, options_, timeout);
+      client = connect_to(owner->socket);
     }
     return client;
   }
 
   Flags& flags_;
+  FleetIdFlag fleet_;
   std::string socket_;
   std::string dir_;
   ConnectOptions options_;
 };
 
 // Opening /dev/stdin would start a file again from its beginning.
-Result<std::string> read_file(const std::string& path, const Fd& input, size_t limit) {
-  const Fd file(path == "-" ? dup(input.get()) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+Result<std::string> read_file(const std::string& path, size_t limit) {
+  const Fd file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) {
     return errno_error("cannot read " + path);
   }
@@ -119,7 +146,6 @@ Result<> write_file(const std::string& path, ByteSpan bytes) {
 }  // namespace
 
 int put(Flags& flags, const Arguments& arguments) {
-  const Fd input(dup(STDIN_FILENO));  // If it is closed, the connection will take its number.
   KeyCommand command(flags);
   std::string path;
   PutOptions options;  // poolkv/types.h explains its switches.
@@ -128,7 +154,7 @@ int put(Flags& flags, const Arguments& arguments) {
   flags.add("--if-absent", options.if_absent, "leave a value that is already there");
   return command.run(arguments, [&](Client& client) {
     const Result<Limits> limits = client.limits(command.timeout);
-    const auto value = limits ? read_file(path, input, limits->max_value_bytes) : limits.error();
+    const auto value = limits ? read_file(path, limits->max_value_bytes) : limits.error();
     return exit_status(value ? client.put(command.key, as_bytes(*value), options, command.timeout)
                              : value.error());
   });

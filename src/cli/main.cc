@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iostream>
 
+#include "base/system.h"
 #include "cli/commands.h"
 
 namespace poolkv::cli {
@@ -45,7 +47,7 @@ std::string overview() {
 
 int run(Arguments arguments) {
   if (arguments.empty()) {
-    fmt::print(stderr, "{}", overview());
+    std::cerr << overview();
     return service::kExitUsage;
   }
   const std::string name = arguments.front();
@@ -62,9 +64,21 @@ int run(Arguments arguments) {
   return command->run(flags, arguments);
 }
 
+// A command whose output was lost has not succeeded.
+int run_and_flush(Arguments arguments) {
+  try {
+    const int status = run(std::move(arguments));
+    const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+    return is_written || status != 0 ? status : complain(errno_error("cannot write the output"));
+  } catch (const std::system_error& error) {
+    return complain({ErrorCode::kSystem, error.what()});
+  }
+}
+
 }  // namespace
 }  // namespace poolkv::cli
 
 int main(int argc, char** argv) {
-  return poolkv::cli::run({argv + 1, argv + argc});
+  poolkv::reserve_standard_streams();
+  return poolkv::cli::run_and_flush({argv + 1, argv + argc});
 }

@@ -56,8 +56,7 @@ Result<> list_namespaces(const admin::Access& access, const NamespaceArguments& 
     return status.error();
   }
   if (status->leaderless_shards > 0) {
-    fmt::print(stderr, "poolkv: {} shards have no leader, and are not counted\n",
-               status->leaderless_shards);
+    remark(fmt::format("{} shards have no leader, and are not counted", status->leaderless_shards));
   }
   std::erase_if(status->namespaces, [&](const protocol::NamespaceStatus& space) {
     return given.has_name && space.entry.name != given.name;

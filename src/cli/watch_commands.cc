@@ -87,8 +87,8 @@ int wait(Flags& flags, const Arguments& arguments) {
 int events(Flags& flags, const Arguments& arguments) {
   const auto print = [](const admin::EventOrGap& item) { std::puts(admin::to_json(item).c_str()); };
   const auto flush = [] { return std::fflush(stdout) == 0; };
-  const auto announce = [] { fmt::print(stderr, "poolkv: following every shard\n"); };
-  const auto warn = [](const std::string& why) { fmt::print(stderr, "poolkv: {}\n", why); };
+  const auto announce = [] { remark("following every shard"); };
+  const auto warn = [](const std::string& why) { remark(why); };
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
     return admin::follow_events(access, {print, flush, announce, warn});
   });

@@ -24,34 +24,37 @@ Result<admin::Access> access_by_address(const std::vector<std::string>& masters,
   return admin::Access{service::addresses_of(*parsed), *loaded, credentials};
 }
 
-Result<protocol::FleetId> parse_fleet(const std::string& text) {
+}  // namespace
+
+FleetIdFlag::FleetIdFlag(Flags& flags) {
+  flags.add("--fleet", text_, "heed only the fleet with this id, which `poolkv status` prints")
+      .or_from("POOLKV_FLEET");
+}
+
+Result<protocol::FleetId> FleetIdFlag::id() const {
   uint64_t number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number, 16);
+  std::from_chars(text_.data(), text_.data() + text_.size(), number, 16);
   const protocol::FleetId fleet{number};
-  if (!text.empty() && (number == 0 || admin::name_of(fleet) != text)) {
+  if (!text_.empty() && (number == 0 || admin::name_of(fleet) != text_)) {
     return Error{ErrorCode::kInvalidArgument,
                  "--fleet must be the 16 hexadecimal digits that `poolkv status` prints"};
   }
   return fleet;
 }
 
-}  // namespace
-
-FleetFlags::FleetFlags(Flags& flags) {
+FleetFlags::FleetFlags(Flags& flags) : fleet_(flags) {
   flags.add("--dir", dir_, "the folder of a cluster that `poolkv up` started");
   flags.add("--masters", masters_, "or else one or more masters, as HOST:PORT")
       .or_from("POOLKV_MASTERS");
   flags.add("--credentials", credentials_, "with --masters: the operator's credentials")
       .or_from("POOLKV_CREDENTIALS");
-  flags.add("--fleet", fleet_, "heed only the fleet with this id, which `poolkv status` prints")
-      .or_from("POOLKV_FLEET");
 }
 
 Result<> FleetFlags::run(const std::function<Result<>(const admin::Access&)>& body) const {
   if (dir_.empty() && masters_.empty()) {
     return Error{ErrorCode::kInvalidArgument, "say which fleet, with --dir or --masters"};
   }
-  const Result<protocol::FleetId> fleet = parse_fleet(fleet_);
+  const Result<protocol::FleetId> fleet = fleet_.id();
   auto access = dir_.empty() ? access_by_address(masters_, credentials_) : access_by_dir(dir_);
   if (!fleet || !access) {
     return fleet ? access.error() : fleet.error();

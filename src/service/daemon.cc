@@ -154,6 +154,7 @@ sigset_t block_stop_signals(std::initializer_list<int> numbers) {
 }
 
 Result<> prepare_process(const DaemonOptions& options) {
+  reserve_standard_streams();
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_descriptors();

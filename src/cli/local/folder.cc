@@ -34,6 +34,16 @@ Result<> clear_out(const Cluster& old) {
                              "or choose another --dir",
                              old.dir)};
   }
+  for (size_t number = 0; number < old.owners.size(); ++number) {
+    const std::string disk = owners_disk(old.dir, number);
+    if (old.owners[number].data_dir == disk && is_there(disk)) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("the disks of a stopped cluster are in {0}, and a new one cannot "
+                               "use their values; run each argv in {0}/cluster.json to start it "
+                               "again, or delete {0}/o*.disk, or choose another --dir",
+                               old.dir)};
+    }
+  }
   if (Result<> killed = kill_nodes(old.keepers); !killed) {
     return killed;
   }
@@ -45,11 +55,6 @@ Result<> clear_out(const Cluster& old) {
     const fs::path disk = fmt::format("{}/m{}", old.dir, number);
     if (old.masters[number].data_dir == disk) {
       fs::remove_all(disk, shows_in_the_next_step);
-    }
-  }
-  for (size_t number = 0; number < old.owners.size(); ++number) {
-    if (old.owners[number].data_dir == owners_disk(old.dir, number)) {
-      fs::remove_all(old.owners[number].data_dir, shows_in_the_next_step);
     }
   }
   return {};
@@ -129,6 +134,14 @@ Result<> furnish_folder(const Cluster& cluster) {
     done = make_private_folder(fs::path(cluster.owners[i].socket).parent_path());
   }
   return done;
+}
+
+void remove_disks(const Cluster& cluster) {
+  for (const Node& owner : cluster.owners) {
+    if (std::error_code ignored; !owner.data_dir.empty()) {
+      fs::remove_all(owner.data_dir, ignored);
+    }
+  }
 }
 
 // Sockets whose paths would be too long have a folder elsewhere, which goes once it is empty.

@@ -6,13 +6,15 @@
 
 namespace poolkv::local {
 
-// Makes it if need be, and deletes the disks and credentials of an earlier cluster that has
-// stopped. Gives a lock that keeps any other `poolkv up` out.
+// Makes it if need be, and deletes the masters' files and the credentials of an earlier cluster
+// that has stopped, unless its owners' disks are there. Gives a lock that keeps any other `poolkv
+// up` out.
 Result<Fd> prepare_folder(const std::string& dir);
 
 // Writes cluster.json and the credentials, unless something is in the way.
 Result<> furnish_folder(const Cluster& cluster);
 
+void remove_disks(const Cluster& cluster);  // The owners'.
 void remove_sockets(const Cluster& cluster);
 
 }  // namespace poolkv::local

@@ -99,10 +99,7 @@ Result<> await(const Cluster& cluster, Time deadline, const std::function<Result
 
 Result<> bring_up(Cluster& cluster, const LaunchOptions& options) {
   const Time deadline = Clock::now() + options.patience;
-  Result<> done = furnish_folder(cluster);
-  if (done) {
-    done = format_disks(cluster, options.settings);
-  }
+  Result<> done = format_disks(cluster, options.settings);
   if (done) {
     done = start_all(cluster, options.lifetime);
   }
@@ -149,8 +146,12 @@ Result<Cluster> launch(LaunchOptions options) {
   options.dir = fs::canonical(options.dir);
   PortPicker ports;
   Cluster cluster = plan_cluster(options, ports);
-  if (auto done = bring_up(cluster, options); !done) {
+  const Result<> furnished = furnish_folder(cluster);
+  if (auto done = furnished ? bring_up(cluster, options) : furnished; !done) {
     (void)stop(cluster);  // The first error is the one to tell.
+    if (furnished) {
+      remove_disks(cluster);  // They are new, and would stand in the next try's way.
+    }
     return done.error();
   }
   return cluster;

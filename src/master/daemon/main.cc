@@ -18,6 +18,7 @@ constexpr Duration kHandoverDeadline = 2s;
 
 // Go's runtime starts its threads before main, and they inherit what is set here.
 [[gnu::constructor(101)]] void prepare_for_go() {
+  reserve_standard_streams();
   // A stop signal that went to one of them would end the process on the spot.
   service::block_stop_signals();
   // Every call into Go wakes its monitor, which then polls every 20 µs: see journal/cpu.md.

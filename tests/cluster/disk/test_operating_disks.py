@@ -1,5 +1,6 @@
 """What an operator gives a disk, and sees of it."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -23,12 +24,21 @@ def test_senseless_flags_are_refused(tmp_path: Path, flags: str, error: str) -> 
     assert not (tmp_path / "disk").exists()
 
 
-def test_up_deletes_only_disks_that_it_has_made(tmp_path: Path) -> None:
+def test_up_deletes_no_disk_that_may_have_values(tmp_path: Path) -> None:
     up = ["up", "--dir", tmp_path, "--detach", "--masters=1", "--owners=2", "--pool=32MiB"]
     (tmp_path / "o1.disk").mkdir()
     assert "o1.disk is in the way" in complaint("poolkv", *up, "--disk=8MiB")
     (tmp_path / "o1.disk").rmdir()
-    for size, has_disks in (("8MiB", True), ("0", False)):
-        output_of("poolkv", *up, "--disk", size)
+    complaint("poolkv", *up, "--disk=8MiB", "--owner-flags=--pool=7TiB")
+    output_of("poolkv", *up, "--disk=8MiB")  # The failed start has left none.
+    output_of("poolkv", "down", "--dir", tmp_path)
+    files = set(tmp_path.rglob("*"))
+    try:
+        for size in ("8MiB", "0"):
+            assert "disks of a stopped cluster" in complaint("poolkv", *up, "--disk", size)
+        assert set(tmp_path.rglob("*")) == files
+        for disk in tmp_path.glob("o*.disk"):
+            shutil.rmtree(disk)
+        output_of("poolkv", *up)
+    finally:
         output_of("poolkv", "down", "--dir", tmp_path)
-        assert (tmp_path / "o1.disk").exists() == has_disks
