@@ -18,3 +18,5 @@ and a stall of writes sends one read to find that out. So a disk that does hang 
 **The cost.** Scattered clears take a round trip to the child process for every four, which was not timed.
 
 **What remains.** If the reads of both holders' disks hang for five seconds, a value that is asked for meanwhile is still given up, and reported lost. It is never a pin.
+
+**The rest of it.** A review of the known issues showed that a hang of both disks for 9 s still lost every value that was asked for. Any failed read counted as damage, too. Now only a mismatch ends a copy, and the simulator excuses neither. A save has a stranded, unpinned value evicted, and exact gets give `Retry`. `Mender` replaces a row on a bad sector once its bytes are in memory. Its first version did so at any early error, and a test lost a value whose rewrite then failed; so a row must now fail again after another has been read. Tests: `test_values_outlast_a_fault_of_all_their_disks`, `DisksThatHangForLongGiveWayOnlyToSaves`, `ErrorsOfEveryDiskEndNoCopy`.

@@ -117,8 +117,18 @@ enum class Safeguard {
   kHoldBusyPages,      // Pages are not used again while the drive may touch them.
   kDropOnlyWritten,    // A saved copy leaves memory without a commit only once it is on the disk,
   kEvictDiskByCommit,  // and the disk only while it is in memory.
-  kSpareSlowDisks,     // Late writes alone never make an owner give a copy up.
+  kSpareSlowDisks,     // Late writes alone hold up no load.
   kScrubDisk,          // Every copy there is checked now and then.
+  // Which copies count.
+  kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
+  kEndOnlyMismatches,   // or gives an error.
+  kMendUnreadable,      // One that stays unreadable is replaced from another holder,
+  kGiveWayToSaves,      // and holds up no save of an unpinned value.
+  kVerifyAfterJoining,  // No save counts on a load that began before it.
+  kCountOnlyReadable,   // Copies on a disk that does not read are missing,
+  kSparePools,          // but repair fills no pool with a disk's values.
+  kSpareSoundCopies,    // A bad disk ends no value that another holder can keep.
+  kCountMachines,       // Two copies on one machine count as one.
   // A disk that outlives its owner.
   kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,
   kDoubtOldDisk,         // or not by the last run.

@@ -66,6 +66,7 @@ struct Verify {
   Digest key;
   WriteId value;
   Incarnation sender{};
+  HintSince<Format::k12, bool> is_for_a_save;  // Otherwise it may be from a holder that stops.
 };
 
 struct Verified {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/format.h"
 #include "base/percent.h"
 
 namespace poolkv::protocol {
@@ -72,11 +73,20 @@ struct Room {
   float victim_age = 0;       // The share of its retention that the next victim has had.
 };
 
-// What a shard's leader needs to know of an owner's pool, to choose where copies go.
+enum class DiskHealth : uint8_t {
+  kNone,
+  kSound,
+  kUnwritable,
+  kStranding,  // It does not read, and has copies that are not in memory.
+};
+
+// What a shard's leader needs to know of an owner's pool and disk, to choose where copies go.
 struct Fill {
   Percent room = 0;  // Without evicting.
   Percent pinned = 0;
   Percent saved = 0;  // Pinned or not.
+  HintSince<Format::k12, DiskHealth> disk;
+  HintSince<Format::k12, Percent> disk_room;
 };
 
 }  // namespace poolkv::protocol

@@ -89,6 +89,9 @@ struct Evict {
   LastUse last_use{};    // Remembered for the key's next put.
   Incarnation asker{};   // Hears of the eviction at once, since it needs the room.
   bool is_cold = false;  // The asker has heard of no read for twice kTouchUnderWay.
+  // The asker would have left the value to its disk, had that been in order. So only its own copy
+  // should end, if another holder can keep the value.
+  HintSince<Format::k12, bool> spares_others;
 };
 
 // Confirms the epoch's first `revocations` revocations.

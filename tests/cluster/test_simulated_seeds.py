@@ -3,7 +3,6 @@
 import subprocess
 
 from harness import BIN
-from known_bugs import known_bug, promise
 
 
 def assert_passes(seed, *flags):
@@ -36,7 +35,5 @@ def test_a_copy_that_vanishes_while_its_put_is_undecided_is_repaired_once_it_is_
     assert_passes(400811368)
 
 
-@known_bug(326, by_a_race=True)
 def test_simulated_copies_on_disks_are_moved_apart_once_their_zone_is_back():
-    with promise():
-        assert_passes(21060063, "--disks", "--zones")
+    assert_passes(21060063, "--disks", "--zones")

@@ -47,7 +47,7 @@ if(POOLKV_SABOTAGE)
   sim_catches("--disks --seeds 5000"
     check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
     hold-busy-pages drop-only-written evict-disk-by-commit scrub-disk
-    spare-slow-disks write-out-before-going move-pins-at-shutdown)
+    outwait-silent-disks end-only-mismatches write-out-before-going move-pins-at-shutdown)
   sim_catches("--disks --backups --seeds 500"
     doubt-unclosed-disk doubt-old-disk keep-doubt)
   sim_catches("--disks --clears --seeds 500" clear-on-disk)

@@ -1,7 +1,6 @@
 #include "sim/owner_drive.h"
 
 #include "base/checksum.h"
-#include "owner/core/disk/tuning.h"
 #include "sim/owner_process.h"
 
 namespace poolkv::sim {
@@ -13,8 +12,6 @@ using owner::DiskRow;
 namespace {
 
 constexpr Duration kLookAgainWhileHung = 50ms;
-// By a clock that runs fast.
-constexpr Duration kSoonestHang = owner::kDiskTimeout * 19 / 20;
 
 bool overlap(const DiskRow& one, const DiskRow& other) {
   const std::vector<uint32_t> pages = pages_of(one);
@@ -82,14 +79,6 @@ void OwnerDrive::excuse(const std::function<bool(const DiskRow&)>& is_harmed) {
 
 void OwnerDrive::excuse_all() {
   excuse([](const DiskRow& /*row*/) { return true; });
-}
-
-// An owner may give up what is asked of a disk whose reads hang, but no pin.
-void OwnerDrive::excuse_while_overdue(DiskOpId id) {
-  if (under_way_.contains(id)) {
-    excuse([](const DiskRow& row) { return !row.is_pinned; });
-    owner_.after(kLookAgainWhileHung, [this, id] { excuse_while_overdue(id); });
-  }
 }
 
 void OwnerDrive::open() {
@@ -167,7 +156,6 @@ void OwnerDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> int
     }
     const protocol::Value& value = operation.row.value;
     if (world_.chance(faults.errors)) {
-      cluster_.oracle.on_disk_harmed(owner_.name(), value);
       end(id, DiskResult::kFailed);
     } else if (image_.is_intact(operation.row)) {
       cluster_.oracle.on_good_copy(owner_.machine(), value.key, value.checksum);
@@ -237,9 +225,6 @@ void OwnerDrive::begin(DiskOpId id, const Operation& operation) {
                      row.runs.size() <= owner::kMostRunsPerValue && lies_within(row, pages_),
                  "a row does not fit its value, or its disk");
   under_way_[id] = operation;
-  if (!operation.is_write) {
-    owner_.after(kSoonestHang, [this, id] { excuse_while_overdue(id); });
-  }
 }
 
 void OwnerDrive::step(const Action& action) {

@@ -54,7 +54,6 @@ class OwnerDrive : public owner::Drive {
   // Tells the oracle of the copies that the owner may give up.
   void excuse(const std::function<bool(const owner::DiskRow&)>& is_harmed);
   void excuse_all();
-  void excuse_while_overdue(owner::DiskOpId id);
   void begin(owner::DiskOpId id, const Operation& operation);
   // After some time, and not while the disk hangs.
   void step(const Action& action);

@@ -56,12 +56,6 @@ void OwnerProcess::show_good_copies(const Digest& key) const {
       cluster_.oracle.on_good_copy(machine(), key, copy.value.checksum);
     }
   }
-  const owner::DiskCopies& disk = core_->copies().disk();
-  for (const WriteId id : disk.values_of(key)) {
-    if (const owner::DiskRow& row = disk.find(id)->row; drive_->image().is_intact(row)) {
-      cluster_.oracle.on_good_copy(machine(), key, row.value.checksum);
-    }
-  }
 }
 
 bool OwnerProcess::is_intact(const owner::Copy& copy) const {

@@ -22,6 +22,7 @@ add_library(poolkv_owner_core STATIC
   integrity/revalidator.cc
   integrity/lost_copy_reports.cc
   integrity/scrubber.cc
+  integrity/mender.cc
   integrity/verifier.cc
   masters/fleet_selector.cc
   masters/hedge_policy.cc

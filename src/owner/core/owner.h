@@ -3,6 +3,7 @@
 #include "base/ticker.h"
 #include "owner/core/copies/evictor.h"
 #include "owner/core/copies/inheritance.h"
+#include "owner/core/integrity/mender.h"
 #include "owner/core/peers/prober.h"
 #include "owner/core/read/prefetches.h"
 #include "owner/core/read/reads.h"
@@ -123,7 +124,8 @@ class Owner {
   Scrubber scrubber_{context_, copies_, lost_copy_reports_};
   DiskTier disk_{context_, links_, copies_, allocations_, lost_copy_reports_, scrubber_};
   KeptDisk kept_disk_{context_, links_, fleet_, copies_.disk(), disk_};
-  Verifier verifier_{context_, fleet_, copies_, lost_copy_reports_, scrubber_, disk_.loader()};
+  Verifier verifier_{context_,  fleet_,         copies_,        lost_copy_reports_,
+                     scrubber_, disk_.loader(), disk_.evictor()};
   GracefulStop graceful_stop_{context_, fleet_, copies_, verifier_};
   Reclaimer reclaimer_{context_, links_,    fleet_, copies_, scrubber_, inheritance_.take_kept(),
                        disk_,    kept_disk_};
@@ -131,6 +133,7 @@ class Owner {
   Shutdown shutdown_{context_,   links_,        fleet_, copies_, disk_.write_behind(),
                      kept_disk_, graceful_stop_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_, disk_.loader()};
+  Mender mender_{copies_, disk_, fetcher_, scrubber_, lost_copy_reports_};
   Sender sender_{context_, copies_, lookups_, lost_copy_reports_, disk_.loader()};
   Lender lender_{context_, fleet_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, revalidator_};

@@ -118,6 +118,24 @@ def test_puts_and_hits_go_on_and_a_mended_disk_is_used_again(
     wait_until(writes_again, "the disk is written again")
 
 
+@pytest.mark.parametrize("fault", ["full", "failing", "hung", "forgetful"])
+def test_one_bad_disk_ends_no_value_that_a_sound_one_has(
+    fleet: Cluster, shim: DiskShim, fault: str
+) -> None:
+    shim.set(fault)
+    for done in range(BATCH, len(BEYOND_MEMORY) + 1, BATCH):
+        put_and_read(fleet, BEYOND_MEMORY[done - BATCH : done])
+        wait_until(
+            lambda done=done: metric(fleet.owners[1], "disk_written_bytes_total") >= done * SIZE,
+            "the sound disk has caught up",
+        )
+        if fault == "hung":  # Until then it is merely slow, and skips values.
+            await_state(fleet.owners[0], "stalled")
+    assert count_readable(fleet, 1, BEYOND_MEMORY) >= 0.95 * len(BEYOND_MEMORY)
+    shim.set(None)
+    fleet.tool("wait")
+
+
 def test_the_scrub_finds_damaged_files_and_repair_replaces_their_copies(fleet: Cluster) -> None:
     fill_disks(fleet, BEYOND_MEMORY)
     with (fleet.owners[0].disk / "poolkv.values").open("r+b") as values:

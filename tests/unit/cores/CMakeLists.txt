@@ -68,6 +68,11 @@ if(POOLKV_SABOTAGE)
                          move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
                     DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
+  list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable
+                         count-only-readable spare-sound-copies spare-pools verify-after-joining)
+  list(APPEND tests DiskTier.DisksThatHang* DiskTier.DisksThatHang* DiskTier.ErrorsOfEvery*
+                    DiskTier.ACopyOnABadSector* DiskTier.CopiesOnADisk* DiskTier.OneDiskThatFails*
+                    DiskTier.OneDiskThatFails* DiskTier.ASaveThatJoins*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

@@ -338,7 +338,7 @@ TEST_F(DiskTier, AnOverdueLoadLetsGoOfThePoolAndTurnsToAnotherHolder) {
   EXPECT_EQ(report().disowned_copies, 0);
 }
 
-TEST_F(DiskTier, ADiskThatHangsForLongGivesUpOnlyWhatIsWanted) {
+TEST_F(DiskTier, DisksThatHangForLongGiveWayOnlyToSaves) {
   put_more(2 * kInAPool);
   rig_.drive(0).set_hanging(true);
   rig_.drive(1).set_hanging(true);
@@ -346,11 +346,82 @@ TEST_F(DiskTier, ADiskThatHangsForLongGivesUpOnlyWhatIsWanted) {
   rig_.pass(6s);
 
   EXPECT_EQ(put(1, false, /*if_absent=*/true), Outcome::kApplied);
-  EXPECT_EQ(ask(0, request(2)), Status::kMissing);
+  EXPECT_EQ(ask(0, request(2)), Status::kNoSource);
   rig_.drive(0).set_hanging(false);
   rig_.pass(50ms);
-  EXPECT_EQ(count_readable(), last_ - 1);
-  EXPECT_EQ(ask(0, request(2)), Status::kMissing);
+  EXPECT_TRUE(has(2));
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(DiskTier, ErrorsOfEveryDiskEndNoCopy) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_failing(true);
+  rig_.drive(1).set_failing(true);
+  EXPECT_EQ(ask(0, request(2)), Status::kNoSource);
+  rig_.pass(30s);
+
+  rig_.drive(0).set_failing(false);
+  rig_.drive(1).set_failing(false);
+  EXPECT_EQ(count_readable(), last_);
+  EXPECT_EQ(report().disowned_copies, 0);
+}
+
+TEST_F(DiskTier, ACopyOnABadSectorIsWrittenAgainFromAnotherHolder) {
+  put_more(2 * kInAPool);
+  const uint64_t written = report().disk->written_bytes;
+  rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
+  rig_.pass(30s);
+  EXPECT_TRUE(has(1));
+  rig_.pass(1s);
+
+  EXPECT_EQ(report().disk->written_bytes, written + kSize);
+  EXPECT_EQ(report().disowned_copies, 0);
+}
+
+TEST_F(DiskTier, CopiesOnADiskThatHangsDoNotCount) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_hanging(true);
+  put_more(1);
+  rig_.pass(7s);
+  const auto short_values = [&] {
+    uint64_t count = 0;
+    for (const auto& shard : rig_.master().status(rig_.now()).shards) {
+      count += shard.under_replicated;
+    }
+    return count;
+  };
+  EXPECT_GE(short_values(), kInAPool);
+
+  rig_.drive(0).set_hanging(false);
+  rig_.pass(2s);
+  EXPECT_EQ(short_values(), 0);
+}
+
+TEST_F(DiskTier, OneDiskThatFailsEndsNoValueAndDrawsNoRepairs) {
+  rig_.drive(0).set_holding_writes(true);
+  put_more(1);
+  rig_.pass(3s);
+  put_more(2 * kInAPool);
+  const uint64_t pulls = rig_.pulls();
+  rig_.pass(5s);
+
+  EXPECT_EQ(rig_.pulls(), pulls);
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(DiskTier, ASaveThatJoinsALoadHasTheCopyReadAgain) {
+  put_more(2 * kInAPool);
+  const protocol::Value value = rig_.drive(0).row_of(key(1))->value;
+  const Incarnation asker = rig_.owner(1).report(rig_.now()).incarnation;
+  const Bytes note = encode_marked(
+      protocol::PeerNote{protocol::Verify{{}, value.key, value.id, asker}}, kNewestFormat);
+  rig_.owner(0).set_scrub_rate(0);
+  rig_.pass(5s);
+  rig_.fail_checks(0, 1);
+  rig_.owner(0).on_note(asker, note, rig_.now());
+  rig_.owner(0).on_note(asker, note, rig_.now());
+  rig_.pass(50ms);
+  EXPECT_EQ(report().damaged_copies, 1);
 }
 
 TEST_F(DiskTier, ADiskThatIsOnlyBehindWithItsWritesGivesNothingUp) {

@@ -45,6 +45,7 @@ void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
     }
     clear(row.id);
     rows_.push_back(row);
+    unreadable_ = row.value.id == unreadable_ ? WriteId{} : unreadable_;
     return DiskResult::kDone;
   };
   under_way_.push_back({id, /*uses_pool=*/true, run, /*is_write=*/true});
@@ -52,6 +53,9 @@ void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
 
 void MemoryDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) {
   const auto run = [this, row] {
+    if (row.value.id == unreadable_) {
+      return DiskResult::kFailed;
+    }
     const auto is_right = [&](owner::PageRun pages) {
       return std::ranges::count(values_in(pages), row.value.id) == pages.count;
     };

@@ -19,6 +19,7 @@ class MemoryDrive : public owner::Drive {
   void set_hanging(bool hangs) { hangs_ = hangs; }
   void set_holding_writes(bool holds) { holds_writes_ = holds; }
   void set_failing(bool fails) { fails_ = fails; }
+  void spoil_sector(WriteId value) { unreadable_ = value; }  // Until it is written again.
   void damage(WriteId value) { std::ranges::replace(values_by_page_, value, WriteId{}); }
 
   owner::DiskLabel& label() { return label_; }
@@ -50,6 +51,7 @@ class MemoryDrive : public owner::Drive {
   std::vector<owner::DiskRow> rows_;
   owner::DiskLabel label_;
   std::vector<Operation> under_way_;
+  WriteId unreadable_;
   bool is_opening_ = false;
   bool hangs_ = false;
   bool holds_writes_ = false;

@@ -21,3 +21,9 @@ if(POOLKV_SABOTAGE)
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
 endif()
+
+if(POOLKV_SABOTAGE)
+  add_test(NAME master_without_count-machines COMMAND master_test --gtest_filter=HeirsTest.HeirsOnOneMachine*)
+  set_tests_properties(master_without_count-machines PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=count-machines)
+endif()

@@ -139,6 +139,25 @@ TEST_F(HeirsTest, CopiesStayOnDistinctMachines) {
   EXPECT_FALSE(reclaims(start("a", kPoolOfA, "c")));
 }
 
+TEST_F(HeirsTest, HeirsOnOneMachineWaitForFormat12AndThenCountAsOne) {
+  const Incarnation first = start("a", kPoolOfA);
+  const Incarnation second = start("b", kPoolOfB, "a");
+  EXPECT_FALSE(reclaims(first));
+  EXPECT_TRUE(shard_.must_wait({kValuesKey, value_, first}));
+  EXPECT_FALSE(shard_.must_wait({kValuesKey, value_, c_}));
+
+  Roster roster = root_.roster();
+  roster.version = successor(roster.version);
+  roster.format = Format::k12;
+  apply(roster);
+  EXPECT_TRUE(reclaims(first));
+  EXPECT_TRUE(reclaims(second));
+  EXPECT_EQ(shard_.roster().usable_copies(holders()), 1);
+  EXPECT_EQ(shard_.doubled_values(), 1);
+  apply(protocol::Adopt{{c_, 1}, kValuesKey, value_, second});
+  EXPECT_EQ(shard_.doubled_values(), 0);
+}
+
 TEST_F(HeirsTest, AnOwnerThatShutsDownIsAwaitedUnlessItIsDrained) {
   const Roster& roster = shard_.roster();
   order(SetPool{a_, {.id = kPoolOfA, .is_shutting_down = true}});

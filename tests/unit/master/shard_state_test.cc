@@ -86,8 +86,9 @@ TEST_F(ShardStateTest, AValueThatLacksTwoCopiesIsOneValueShort) {
     const std::array<protocol::Holders, 3> holders{{{kA, kB}, {kBesideA, kB}, {kBesideA}}};
     apply(protocol::Put{{key, {kA, index}}, holders[index % 3]});
   }
-  Shortfall shortfall(state_);
-  shortfall.step();
+  const ServingLeases leases(GroupId{1});
+  Shortfall shortfall(state_, leases, Time{});
+  shortfall.step(Time{1h});
   EXPECT_TRUE(shortfall.is_none());
   EXPECT_EQ(shortfall.values(), 0);
 
@@ -96,12 +97,12 @@ TEST_F(ShardStateTest, AValueThatLacksTwoCopiesIsOneValueShort) {
   EXPECT_EQ(state_.missing_copies(), kValues);
   for (int step = 0; step < 20; ++step) {
     EXPECT_EQ(shortfall.values(), kValues * 2 / 3);
-    shortfall.step();
+    shortfall.step(Time{1h});
   }
 
   set_roster({{kA, OwnerState::kSilent, 1}, {kB, {}, 2}, {kBesideA, OwnerState::kSilent, 1}});
   for (int step = 0; step < 40; ++step) {
-    shortfall.step();
+    shortfall.step(Time{1h});
   }
   EXPECT_EQ(shortfall.values(), kValues);
 }

@@ -16,7 +16,7 @@ class Zones : public testing::Test {
   void tell_root(const RootCommand& command) {
     fleet_.apply(index_ = successor(index_), command);
     state_.apply(index_, fleet_.roster());
-    shortfall_.step();
+    shortfall_.step(Time{1h});
     targets_.list();
   }
 
@@ -38,7 +38,7 @@ class Zones : public testing::Test {
     const Digest key{random_.next(), random_.next()};
     state_.apply(index_, protocol::Put{{key, {holders[0], ++puts_}, kKiB}, holders, pin});
     shortfall_.on_record_changed(key);
-    shortfall_.step();
+    shortfall_.step(Time{1h});
     return *state_.records().find(key);
   }
 
@@ -60,7 +60,8 @@ class Zones : public testing::Test {
   FleetState fleet_;
   ShardState state_;
   ServingLeases leases_{GroupId{1}};
-  Shortfall shortfall_{state_};
+  ServingLeases no_leases_{GroupId{1}};
+  Shortfall shortfall_{state_, no_leases_, Time{}};
   RepairTargets targets_{state_.roster(), shortfall_.zones(), fleet_, leases_};
 };
 

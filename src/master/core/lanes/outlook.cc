@@ -1,14 +1,18 @@
 #include "master/core/lanes/outlook.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 
 namespace poolkv::master {
 
 Outlook::Outlook(Term term, Roster roster, std::vector<Incarnation> overdue)
     : term_(term), roster_(std::move(roster)), overdue_(std::move(overdue)) {
+  // Of the owners of one machine only the first, since a record may name two.
+  absl::flat_hash_set<uint32_t> machines;
   for (const Roster::Entry& entry : roster_.entries) {
     if (const size_t age = raw(roster_.newest) - raw(entry.incarnation); age < is_well_.size()) {
-      is_well_[age] = !roster_.is_away(entry.incarnation);
+      is_well_[age] = !roster_.is_away(entry.incarnation) && machines.insert(entry.machine).second;
     }
   }
 }

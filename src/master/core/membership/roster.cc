@@ -98,8 +98,32 @@ void Roster::hide_fenced(std::span<Incarnation> owners) const {
       protocol::kVacancy);
 }
 
+size_t Roster::usable_copies(const Holders& holders, std::span<const Incarnation> stranded) const {
+  Holders usable{};
+  size_t count = 0;
+  for (const Incarnation holder : named(holders)) {
+    if (!is_away(holder) && !std::ranges::binary_search(stranded, holder) &&
+        !is_doubled(usable, holder)) {
+      usable[count++] = holder;
+    }
+  }
+  return count;
+}
+
+bool Roster::is_doubled(const Holders& holders, Incarnation holder) const {
+  const std::span earlier(named(holders).begin(), std::ranges::find(named(holders), holder));
+  if (earlier.empty() || *format < Format::k12 || !enforced(Safeguard::kCountMachines)) {
+    return false;
+  }
+  const Entry* own = find(holder);
+  return own != nullptr && std::ranges::any_of(earlier, [&](Incarnation other) {
+           const Entry* entry = find(other);
+           return entry != nullptr && entry->machine == own->machine;
+         });
+}
+
 bool Roster::is_degraded(const Holders& holders) const {
-  return std::ranges::any_of(named(holders), [&](Incarnation owner) { return is_away(owner); });
+  return usable_copies(holders) < named(holders).size();
 }
 
 bool Roster::is_lost(const Holders& holders) const {
@@ -120,12 +144,11 @@ bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnati
   });
 }
 
-// The pool may have a new machine's name, which another of the holders has too.
 std::optional<Incarnation> Roster::place_of_heir(const Holders& holders, Incarnation heir) const {
   for (const Incarnation holder : named(holders)) {
     const bool is_own =
         enforced(Safeguard::kReclaimOwnPlace) ? heir_of(holder) == heir : is_fenced(holder);
-    if (is_own && can_replace(holders, holder, heir)) {
+    if (is_own) {
       return holder;
     }
   }

@@ -71,11 +71,18 @@ struct Roster {
   // A reader that is cut off from the root may not know of a fence, so it is told of a vacancy.
   void hide_fenced(std::span<Incarnation> owners) const;
 
-  bool is_degraded(const protocol::Holders& holders) const;  // Some holder is away.
+  // The machines on which the value can be read now. `stranded` is sorted, and names the owners
+  // whose disks do not read, which only a shard's leader knows.
+  size_t usable_copies(const protocol::Holders& holders,
+                       std::span<const Incarnation> stranded = {}) const;
+  // Whether an earlier holder is on this one's machine. Only heirs whose machines have got new
+  // names come to that.
+  bool is_doubled(const protocol::Holders& holders, Incarnation holder) const;
+  bool is_degraded(const protocol::Holders& holders) const;  // Not every copy is usable.
   bool is_lost(const protocol::Holders& holders) const;      // Every holder is gone.
   // Whether `owner` in the place of `replaces` would leave the holders on distinct machines.
   bool can_replace(const protocol::Holders& holders, Incarnation replaces, Incarnation owner) const;
-  // The holder whose place `heir` may take.
+  // The holder whose copy `heir` has inherited.
   std::optional<Incarnation> place_of_heir(const protocol::Holders& holders,
                                            Incarnation heir) const;
 };

@@ -20,6 +20,16 @@ constexpr Duration kDoubtLasts = 10s;
 constexpr Duration kFailingAfter = 2s;   // Then even an owner in the wrong zone is better.
 constexpr Percent kRoomOfAFullPool = 5;  // Less than this comes and goes with every eviction.
 constexpr Percent kRoomOfADoubtedOwner = 2;
+// All shards order by the same old news, so what can wait stops well short of a full pool.
+constexpr Percent kAmpleRoom = 25;
+
+// Or the first owners of a zone that comes back would evict one value for each that they took.
+bool can_afford_to_spread(const protocol::Fill& from, const protocol::Fill& to) {
+  const bool has_room_on_disk =
+      *to.disk == protocol::DiskHealth::kSound && *to.disk_room > kRoomOfAFullPool;
+  return has_room_on_disk || to.room > kRoomOfAFullPool ||
+         to.saved <= from.saved + kRoomOfAFullPool;
+}
 
 }  // namespace
 
@@ -124,7 +134,7 @@ bool RepairTargets::suits(const Target& target, const Errand& errand) const {
   const auto& [record, replaces, purpose] = errand;
   const Roster::Entry* entry = roster_.find(target.owner);
   if (entry == nullptr || !can_take_copies(*entry) ||
-      !roster_.can_replace(record.holders, replaces, target.owner)) {
+      !roster_.can_replace(record.holders, replaces, target.owner) || would_flood(target, errand)) {
     return false;
   }
   if (purpose < Purpose::kRebalancing) {
@@ -141,10 +151,27 @@ bool RepairTargets::suits(const Target& target, const Errand& errand) const {
   if (purpose == Purpose::kRebalancing) {
     return to.pinned + kGapWorthRebalancing <= from.pinned && clashes <= clashes_now;
   }
-  // Or the first owners of a zone that comes back would evict one value for each that they took.
-  const bool can_afford_it =
-      to.room > kRoomOfAFullPool || to.saved <= from.saved + kRoomOfAFullPool;
-  return target.zone != protocol::ZoneId::kNone && clashes < clashes_now && can_afford_it;
+  return target.zone != protocol::ZoneId::kNone && clashes < clashes_now &&
+         can_afford_to_spread(from, to);
+}
+
+// Disks hold many times what pools do. So their values go to an owner that cannot write them only
+// while they push nothing out.
+bool RepairTargets::would_flood(const Target& target, const Errand& errand) const {
+  using enum protocol::DiskHealth;
+  const protocol::Record& record = errand.record;
+  const protocol::Fill to = leases_.fill_of(target.owner);
+  if (to.room >= kAmpleRoom || !enforced(Safeguard::kSparePools)) {
+    return false;
+  }
+  const Roster::Entry* holder = roster_.find(errand.replaces);
+  if (holder != nullptr && holder->state == protocol::OwnerState::kLive &&
+      *leases_.fill_of(errand.replaces).disk == kStranding) {
+    return *to.disk != kSound || (record.pinned && to.pinned > kAll - kAmpleRoom);
+  }
+  const bool can_wait = errand.purpose != Purpose::kDrain && !record.pinned;
+  return can_wait && (*to.disk == kUnwritable || *to.disk == kStranding) &&
+         leases_.has_sound_disk(roster_, record.holders, errand.replaces);
 }
 
 // No target gets as crowded as the holder was, or so crowded that it is relieved: pins never go

@@ -10,8 +10,8 @@ namespace poolkv::master {
 
 // Why a holder is to be replaced, most urgent first. For the last two, that owner stays.
 enum class Purpose : uint8_t {
-  kRepair,  // It is away.
-  kDrain,
+  kRepair,       // It is away, or on another holder's machine.
+  kDrain,        // It is leaving, or its disk does not read.
   kRebalancing,  // It has far more pins than others.
   kSpread,       // Another holder is in its zone.
 };
@@ -73,6 +73,7 @@ class RepairTargets {
   };
 
   bool suits(const Target& target, const Errand& errand) const;
+  bool would_flood(const Target& target, const Errand& errand) const;
   Percent most_pinned(const Target& target, const Errand& errand) const;
   size_t drawback(const Target& target, const Errand& errand) const;
   double weight_of(const Target& target, Purpose purpose) const;

@@ -33,7 +33,7 @@ void Repairer::review_owners(Time now) {
     lines_ = {};
   }
   const auto is_away = [&](Incarnation owner) { return state_.roster().is_away(owner); };
-  want(Purpose::kRepair, std::ranges::any_of(going_, is_away));
+  want(Purpose::kRepair, std::ranges::any_of(going_, is_away) || state_.doubled_values() > 0);
   want(Purpose::kDrain, !std::ranges::all_of(going_, is_away));
 
   // The repairs that are left may be waiting for the very room that a rebalancing would make.
@@ -62,21 +62,29 @@ void Repairer::want(Purpose purpose, bool is_wanted) {
 void Repairer::find_going_owners(Time now) {
   const Roster& roster = state_.roster();
   absl::erase_if(away_since_, [&](const auto& away) {
-    return !roster.is_away(away.first) || !state_.copies().contains(away.first);
+    return !is_out_of_reach(away.first) || !state_.copies().contains(away.first);
   });
   drain_line_.review(roster, now);
   for (const auto& [owner, count] : state_.copies()) {
-    const Roster::Entry* entry = roster.find(owner);
-    if (roster.is_away(owner)) {
+    if (is_draining(owner)) {
+      going_.push_back(owner);
+    } else if (is_out_of_reach(owner)) {
       if (now - away_since_.try_emplace(owner, now).first->second >= roster.patience_with(owner)) {
         going_.push_back(owner);
       }
-    } else if (entry != nullptr && entry->state == OwnerState::kDraining) {
-      going_.push_back(owner);
     }
   }
   std::erase_if(going_, [&](Incarnation owner) { return drain_line_.must_wait(owner); });
   std::ranges::sort(going_);
+}
+
+bool Repairer::is_draining(Incarnation owner) const {
+  const Roster::Entry* entry = state_.roster().find(owner);
+  return entry != nullptr && entry->state == OwnerState::kDraining;
+}
+
+bool Repairer::is_out_of_reach(Incarnation owner) const {
+  return state_.roster().is_away(owner) || std::ranges::binary_search(shortfall_.stranded(), owner);
 }
 
 // Evictions even out all other values in time. Pins stay wherever a repair has heaped them.
@@ -104,6 +112,9 @@ bool Repairer::is_due(const Record& record, Incarnation holder, Purpose purpose)
     const ZoneSpread& zones = shortfall_.zones();
     return zones.clashes(record.holders, holder, zones.zone_of(holder)) > 0 &&
            zones.could_be_wider(record.holders) && !state_.roster().is_degraded(record.holders);
+  }
+  if (purpose == Purpose::kRepair && state_.roster().is_doubled(record.holders, holder)) {
+    return true;
   }
   return std::ranges::binary_search(going_, holder) &&
          state_.roster().is_away(holder) == (purpose == Purpose::kRepair) &&
@@ -215,6 +226,10 @@ Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
   const auto holders = named(record->holders);
   if (std::ranges::all_of(holders, [&](Incarnation holder) { return roster.is_away(holder); })) {
     return Ordered::kNever;  // Silence alone never destroys a last copy: one of them may come back.
+  }
+  if (roster.usable_copies(record->holders, shortfall_.stranded()) == 0 && !record->pinned &&
+      std::ranges::none_of(holders, [&](Incarnation holder) { return is_draining(holder); })) {
+    return Ordered::kNever;  // It is most likely on their disks, and every order would fail.
   }
   // With targets scarce, a copy that is gone matters more than one that is only draining. The first
   // holder is mostly the writer, whose workers are likeliest to read the value.

@@ -13,9 +13,10 @@
 
 namespace poolkv::master {
 
-// Has the copies of owners that are fenced, draining or long silent made again elsewhere, and fills
-// vacancies likewise. Once it has tried all of that, it also relieves owners that have far more
-// pins than others, and moves apart copies that share a zone.
+// Has the copies of owners that are fenced, draining or long silent, or whose disks have long not
+// read, made again elsewhere. It fills vacancies likewise, and parts copies that share a machine.
+// Once it has tried all of that, it also relieves owners that have far more pins than others, and
+// moves apart copies that share a zone.
 //
 // One walk over the records fills a line for each purpose: pinned values first, and then the others
 // by their last use. The lines take turns, so that none waits for the end of another.
@@ -59,6 +60,8 @@ class Repairer {
   Line& line_for(Purpose purpose) { return lines_[raw(purpose)]; }
   void want(Purpose purpose, bool is_wanted);
   void find_going_owners(Time now);
+  bool is_draining(Incarnation owner) const;
+  bool is_out_of_reach(Incarnation owner) const;
   void find_crowded_owners();
   bool is_due(const protocol::Record& record, Incarnation holder, Purpose purpose) const;
 

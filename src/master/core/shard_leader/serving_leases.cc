@@ -58,7 +58,7 @@ void ServingLeases::on_extended_in_lane(Incarnation owner, Time at) {
 void ServingLeases::note_fill(Incarnation owner, protocol::Fill fill) {
   if (Lease* lease = find_open(owner)) {
     lease->fill = {std::min(fill.room, kAll), std::min(fill.pinned, kAll),
-                   std::min(fill.saved, kAll)};
+                   std::min(fill.saved, kAll), fill.disk, std::min(*fill.disk_room, kAll)};
   }
 }
 
@@ -112,6 +112,15 @@ std::vector<Incarnation> ServingLeases::owners() const {
 std::vector<Incarnation> ServingLeases::overdue(Time now) const {
   return owners_in_order(leases_, [&](Incarnation /*owner*/, const Lease& lease) {
     return now > lease.expires - with_drift(kServingLease) + protocol::kRenewalOverdue;
+  });
+}
+
+bool ServingLeases::has_sound_disk(const Roster& roster, const protocol::Holders& holders,
+                                   Incarnation except) const {
+  return std::ranges::any_of(protocol::named(holders), [&](Incarnation holder) {
+    const Roster::Entry* entry = holder != except ? roster.find(holder) : nullptr;
+    return entry != nullptr && entry->state == protocol::OwnerState::kLive &&
+           *fill_of(holder).disk == protocol::DiskHealth::kSound;
   });
 }
 

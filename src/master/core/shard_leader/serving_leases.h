@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "master/core/by_owner.h"
 #include "master/core/lanes/notices.h"
+#include "master/core/membership/roster.h"
 
 namespace poolkv::master {
 
@@ -41,6 +42,9 @@ class ServingLeases {
   std::vector<Incarnation> owners() const;           // Those with an epoch. Sorted.
   std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.
+  // Whether a holder has that is neither away, nor leaving, nor `except`.
+  bool has_sound_disk(const Roster& roster, const protocol::Holders& holders,
+                      Incarnation except) const;
 
   // These do nothing unless the owner has an epoch. The owner audits its copies in the next.
   void send(Incarnation owner, auto body, Urgency urgency = Urgency::kNow) {

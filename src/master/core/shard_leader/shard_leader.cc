@@ -23,6 +23,7 @@ ShardLeader::ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure,
       proposals_(tenure->proposals()),
       leases_(shard),
       revocations_(state, now),
+      shortfall_(state, leases_, now),
       repairer_(state, context, leases_, proposals_, shortfall_) {
   show({});
 }
@@ -202,7 +203,10 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
     // No mere chance: to save a broken chain again takes room, and the rest of it is the oldest.
     leases_.send(owner, protocol::Spared{evict.value});
   } else {
-    proposals_.add(evict);  // It rides with the next round.
+    protocol::Evict command = evict;
+    command.spares_others =
+        *evict.spares_others && leases_.has_sound_disk(state_.roster(), record->holders, owner);
+    proposals_.add(command);  // It rides with the next round.
   }
 }
 
@@ -213,6 +217,25 @@ void ShardLeader::reclaim(Incarnation heir, const protocol::Reclaim& reclaim) {
       propose_now(Inherit{claim.key, claim.value, heir});
     }
   }
+}
+
+// An heir frees a copy that is released, so a true claim gets no answer until it can be accepted.
+void ShardLeader::on_refused(const Inherit& claim) {
+  if (state_.must_wait(claim)) {
+    waiting_claims_[{claim.heir, claim.value}] = claim;
+  } else {
+    leases_.send_soon(claim.heir, protocol::Released{claim.key, claim.value});
+  }
+}
+
+void ShardLeader::resume_waiting_claims() {
+  absl::erase_if(waiting_claims_, [&](const auto& entry) {
+    const bool is_due = !state_.must_wait(entry.second);
+    if (is_due) {
+      propose_now(entry.second);
+    }
+    return is_due;
+  });
 }
 
 // If it is inlined, GCC 12 warns of a roster that the command does not hold.
@@ -262,7 +285,7 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
     leases_.send(effect.dismissed, protocol::Released{key, record.value.id});
   }
   if (effect.refused) {
-    leases_.send_soon(effect.refused->heir, protocol::Released{key, effect.refused->value});
+    on_refused(*effect.refused);
   }
   if (effect.is_claimed) {
     const WriteId value = state_.records().find(key)->value.id;
@@ -354,7 +377,8 @@ void ShardLeader::do_periodic_tasks(Time passed, Time now) {
   clear_debts(now);
   sweeper_.step(state_, proposals_);
   if (settling_.due(now)) {
-    shortfall_.step();
+    shortfall_.step(now);
+    resume_waiting_claims();
     repairer_.review_owners(now);
     if (const std::optional<Settle> settle = revocations_.progress(now)) {
       proposals_.add(*settle);

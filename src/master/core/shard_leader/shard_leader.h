@@ -65,6 +65,8 @@ class ShardLeader {
   void put(const protocol::Put& put);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
   void reclaim(Incarnation heir, const protocol::Reclaim& reclaim);
+  void on_refused(const Inherit& claim);
+  void resume_waiting_claims();
   void propose_now(const ShardCommand& command);
 
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
@@ -93,7 +95,7 @@ class ShardLeader {
   ServingLeases leases_;
   Grants grants_;
   RevocationTracker revocations_;
-  Shortfall shortfall_{state_};
+  Shortfall shortfall_;
   Repairer repairer_;
   RecentTouches touches_;
   TouchRuns touch_runs_{state_.roster(), leases_};
@@ -103,6 +105,8 @@ class ShardLeader {
   ByOwner<Renewal> postponed_;
   std::vector<Question> until_sure_;
   absl::flat_hash_map<Digest, std::vector<Question>> until_lost_;
+  // By heir and value. An heir has only a window of claims unanswered.
+  absl::btree_map<std::pair<Incarnation, WriteId>, Inherit> waiting_claims_;
   Duration lag_{};
   Ticker periodic_tasks_{20ms};
   Ticker settling_{100ms};

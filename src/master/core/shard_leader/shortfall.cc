@@ -1,5 +1,7 @@
 #include "master/core/shard_leader/shortfall.h"
 
+#include "protocol/timing.h"
+
 namespace poolkv::master {
 
 namespace {
@@ -8,10 +10,11 @@ constexpr int kPagesCountedPerStep = 64;
 
 }  // namespace
 
-void Shortfall::step() {
+void Shortfall::step(Time now) {
   is_lap_owed_ |= zones_.review();
-  const bool is_whole = state_.missing_copies() == 0;
-  whole_under_ = is_whole ? std::optional(state_.roster().version) : std::nullopt;
+  const bool is_informed = find_stranded() || now >= began_ + protocol::kServingLease;
+  const bool is_whole = unusable_copies() == 0;
+  whole_under_ = is_whole && is_informed ? std::optional(state_.roster().version) : std::nullopt;
   if (is_whole && !may_lack_zones()) {
     next_page_ = 0;
     this_lap_ = last_lap_ = {};
@@ -33,6 +36,28 @@ void Shortfall::step() {
   }
 }
 
+bool Shortfall::find_stranded() {
+  stranded_.clear();
+  bool has_heard_all = true;
+  for (const auto& [owner, copies] : state_.copies()) {
+    has_heard_all = has_heard_all && leases_.has_epoch(owner);
+    if (*leases_.fill_of(owner).disk == protocol::DiskHealth::kStranding &&
+        !state_.roster().is_away(owner) && enforced(Safeguard::kCountOnlyReadable)) {
+      stranded_.push_back(owner);
+    }
+  }
+  std::ranges::sort(stranded_);
+  return has_heard_all;
+}
+
+uint64_t Shortfall::unusable_copies() const {
+  uint64_t count = state_.missing_copies() + state_.doubled_values();
+  for (const Incarnation owner : stranded_) {
+    count += state_.copies().contains(owner) ? state_.copies().at(owner) : 0;
+  }
+  return count;
+}
+
 void Shortfall::on_record_changed(const Digest& key) {
   if (!is_lap_owed_ && zones_.has_zones()) {
     const protocol::Holders& holders = state_.records().find(key)->holders;
@@ -46,7 +71,8 @@ bool Shortfall::may_lack_zones() const {
 }
 
 void Shortfall::count(const protocol::Holders& holders) {
-  this_lap_.degraded += state_.roster().is_degraded(holders) ? 1 : 0;
+  this_lap_.degraded +=
+      state_.roster().usable_copies(holders, stranded_) < protocol::named(holders).size() ? 1 : 0;
   if (zones_.has_zones()) {
     this_lap_.in_one_zone += zones_.is_in_one_zone(holders) ? 1 : 0;
     this_lap_.could_be_wider += zones_.could_be_wider(holders) ? 1 : 0;
@@ -64,15 +90,15 @@ uint64_t Shortfall::in_one_zone() const {
 
 // The counts of copies are always current, and bound it. With one owner away they settle it.
 uint64_t Shortfall::values() const {
-  uint64_t least = 0;
+  uint64_t least = state_.doubled_values();
   for (const auto& [owner, copies] : state_.copies()) {
     if (owner == protocol::kVacancy) {  // A record may have several.
       least = std::max(least, (copies + protocol::kMaxReplicas - 1) / protocol::kMaxReplicas);
-    } else if (state_.roster().is_away(owner)) {
+    } else if (state_.roster().is_away(owner) || std::ranges::binary_search(stranded_, owner)) {
       least = std::max(least, copies);
     }
   }
-  const uint64_t most = std::min<uint64_t>(state_.missing_copies(), state_.records().size());
+  const uint64_t most = std::min<uint64_t>(unusable_copies(), state_.records().size());
   return std::clamp(last_lap_.degraded, least, most);
 }
 

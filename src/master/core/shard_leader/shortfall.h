@@ -1,5 +1,6 @@
 #pragma once
 
+#include "master/core/shard_leader/serving_leases.h"
 #include "master/core/shard_leader/zone_spread.h"
 #include "master/core/shard_state/shard_state.h"
 
@@ -10,15 +11,19 @@ namespace poolkv::master {
 // laps.
 class Shortfall {
  public:
-  explicit Shortfall(const ShardState& state) : state_(state), zones_(state.roster()) {}
+  Shortfall(const ShardState& state, const ServingLeases& leases, Time now)
+      : state_(state), leases_(leases), began_(now), zones_(state.roster()) {}
 
-  void step();
+  void step(Time now);
   void on_record_changed(const Digest& key);
 
   // Zero exactly when no copy is missing. Otherwise it may be a lap behind.
   uint64_t values() const;
   // Whether the last step found no copy missing, under the roster that is in force now.
   bool is_none() const { return whole_under_ == state_.roster().version; }
+  // The holders with copies on disks that do not read. A record does not say in which tier a copy
+  // lies, so none of theirs counts. Sorted.
+  std::span<const Incarnation> stranded() const { return stranded_; }
 
   // These two are as of the last lap.
   uint64_t in_one_zone() const;
@@ -32,11 +37,17 @@ class Shortfall {
     uint64_t could_be_wider = 0;
   };
 
+  // False if some holder has yet to tell this leader of its disk.
+  bool find_stranded();
+  uint64_t unusable_copies() const;
   bool may_lack_zones() const;
   void count(const protocol::Holders& holders);
 
   const ShardState& state_;
+  const ServingLeases& leases_;
+  Time began_;
   ZoneSpread zones_;
+  std::vector<Incarnation> stranded_;
   std::optional<LogIndex> whole_under_;
   bool is_lap_owed_ = false;  // Copies may have come to share a zone since this one began.
   size_t next_page_ = 0;

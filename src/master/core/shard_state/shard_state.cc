@@ -108,6 +108,16 @@ uint64_t ShardState::missing_copies() const {
   return away;
 }
 
+bool ShardState::must_wait(const Inherit& claim) const {
+  const Record* record = *roster_.format < Format::k12 ? records_.find(claim.key) : nullptr;
+  if (record == nullptr || record->value.id != claim.value) {
+    return false;
+  }
+  const std::optional<Incarnation> place = roster_.place_of_heir(record->holders, claim.heir);
+  return place && !protocol::names(record->holders, claim.heir) &&
+         !roster_.can_replace(record->holders, *place, claim.heir);
+}
+
 template <class Write>
 void ShardState::decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect,
                              Write write) {
@@ -244,6 +254,18 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
   if (record == nullptr || record->value.id != evict.value || record->pinned) {
     return;
   }
+  const auto keeps_it = [&](Incarnation holder) {
+    const Roster::Entry* entry = holder != evict.asker ? roster_.find(holder) : nullptr;
+    return entry != nullptr && entry->state == protocol::OwnerState::kLive;
+  };
+  if (*evict.spares_others && std::ranges::any_of(named(record->holders), keeps_it)) {
+    if (protocol::names(record->holders, evict.asker)) {
+      effect.key = evict.key;
+      replace_holder(*record, evict.asker, protocol::kVacancy, effect);
+      effect.event = EventKind::kBadCopy;
+    }
+    return;
+  }
   end_value(*record, effect);
   records_.remember_evicted(evict.key, evict.last_use);
   effect.evictor = evict.asker;
@@ -258,7 +280,8 @@ void ShardState::carry_out(const Inherit& claim, Effect& effect) {
   if (is_current && protocol::names(record->holders, claim.heir)) {
     effect.asker = claim.heir;
   } else if (const auto place =
-                 is_current ? roster_.place_of_heir(record->holders, claim.heir) : std::nullopt) {
+                 is_current ? roster_.place_of_heir(record->holders, claim.heir) : std::nullopt;
+             place && !must_wait(claim)) {
     replace_holder(*record, *place, claim.heir, effect);
     effect.asker = claim.heir;
   } else {
@@ -402,9 +425,15 @@ LogIndex ShardState::clears_hold_through() const {
 }
 
 void ShardState::count_copies(const Record& record, int change) {
+  if (change < 0 && !doubled_.empty()) {
+    doubled_.erase(record.value.key);
+  }
   holdings_.toggle(record);
   namespaces_.count(record, records_.is_cleared(record), change);
   for (const Incarnation holder : named(record.holders)) {
+    if (change > 0 && roster_.is_doubled(record.holders, holder)) {
+      doubled_.insert(record.value.key);
+    }
     if ((copies_[holder] += change) == 0) {
       copies_.erase(holder);
       holdings_.erase(holder);

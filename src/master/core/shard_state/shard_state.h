@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <optional>
@@ -56,11 +57,11 @@ using ShardCommand =
 struct Effect {
   std::optional<Digest> key;
   std::optional<protocol::Record> ended;
-  bool record_changed = false;  // Its holders should be told.
-  Incarnation dismissed{};      // A holder that the record names no longer.
-  std::optional<Inherit> refused;
-  bool is_claimed = false;  // The record names the heir, which is the asker.
-  Incarnation asker{};      // Who is waiting for `decided`, if anyone.
+  bool record_changed = false;     // Its holders should be told.
+  Incarnation dismissed{};         // A holder that the record names no longer.
+  std::optional<Inherit> refused;  // For good, unless it `must_wait`.
+  bool is_claimed = false;         // The record names the heir, which is the asker.
+  Incarnation asker{};             // Who is waiting for `decided`, if anyone.
   protocol::Decided decided;
   Incarnation evictor{};
   std::optional<protocol::EventKind> event;
@@ -118,6 +119,10 @@ class ShardState {
   const ByOwner<uint64_t>& copies() const { return copies_; }
   // How many of those copies are with owners that are fenced or silent.
   uint64_t missing_copies() const;
+  // How many records have come to name two holders on one machine.
+  uint64_t doubled_values() const { return doubled_.size(); }
+  // Whether the claim is true, but would put two holders on one machine, which takes format 12.
+  bool must_wait(const Inherit& claim) const;
   const HoldingsTable& holdings() const { return holdings_; }
   uint64_t events() const { return events_; }
 
@@ -165,6 +170,7 @@ class ShardState {
   LogIndex unsettled_fence_{};
   uint64_t events_ = 0;
   ByOwner<uint64_t> copies_;
+  absl::flat_hash_set<Digest> doubled_;
   HoldingsTable holdings_;
   NamespaceCounts namespaces_;
 };

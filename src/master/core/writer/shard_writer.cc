@@ -266,12 +266,13 @@ void ShardWriter::swap_state(ShardState& state) {
 }
 
 protocol::Event ShardWriter::event_of(const Effect& effect) const {
-  protocol::Event event{id_, entry_.index, state_.events(), *effect.event, {}, effect.asker};
+  const Incarnation owner = effect.asker != Incarnation{} ? effect.asker : effect.dismissed;
+  protocol::Event event{id_, entry_.index, state_.events(), *effect.event, {}, owner};
   if (effect.key) {
     event.value = (effect.ended ? *effect.ended : *state_.records().find(*effect.key)).value;
   }
-  if (effect.asker != Incarnation{}) {
-    event.owner = context_.fleet.identity_of(effect.asker).value_or(protocol::OwnerIdentity()).name;
+  if (owner != Incarnation{}) {
+    event.owner = context_.fleet.identity_of(owner).value_or(protocol::OwnerIdentity()).name;
   }
   return event;
 }

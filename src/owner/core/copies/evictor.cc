@@ -1,10 +1,11 @@
 #include "owner/core/copies/evictor.h"
 
+#include "base/sabotage.h"
 #include "protocol/timing.h"
 
 namespace poolkv::owner {
 
-bool Evictor::poll() {
+bool Evictor::poll(Time disk_out_of_order_until) {
   if (copies_.has_cleared()) {
     return false;  // Their room goes first.
   }
@@ -22,7 +23,7 @@ bool Evictor::poll() {
     if (copies_.leave_to_disk(*copy)) {
       has_made_room = true;
     } else {
-      ask_shard(*copy);
+      ask_shard(*copy, disk_out_of_order_until);
     }
   }
   // Not sooner: Space stops naming victims only when enough room is on its way.
@@ -40,7 +41,7 @@ bool Evictor::poll() {
   return has_made_room;
 }
 
-void Evictor::ask_shard(Copy& victim) {
+void Evictor::ask_shard(Copy& victim, Time disk_out_of_order_until) {
   const EvictionPolicy& policy = copies_.space().policy();
   const protocol::Value& value = victim.value;
   victim.evicting = true;
@@ -49,8 +50,11 @@ void Evictor::ask_shard(Copy& victim) {
   const GroupId shard = context_.shard_of(value.key);
   unhurried_[value.id] = shard;
   const bool is_cold = protocol::is_cold(context_.now - policy.last_used(victim.slot));
+  // What a working disk has skipped, those of the other holders have too: see DiskAdmission.
+  const bool spares_others = policy.last_used(victim.slot) <= disk_out_of_order_until &&
+                             enforced(Safeguard::kSpareSoundCopies);
   links_.send_lazily(shard, protocol::Evict{value.key, value.id, policy.pack_last_use(victim.slot),
-                                            context_.self, is_cold});
+                                            context_.self, is_cold, spares_others});
 }
 
 void Evictor::on_moved(const Move& move) {

@@ -14,8 +14,9 @@ class Evictor {
   Evictor(Context& context, MasterLinks& links, Copies& copies)
       : context_(context), links_(links), copies_(copies) {}
 
-  // Whether that has made room at once, by leaving values to the disk.
-  bool poll();
+  // Whether that has made room at once, by leaving values to the disk. For the argument, see
+  // DiskTier.
+  bool poll(Time disk_out_of_order_until);
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
@@ -25,7 +26,7 @@ class Evictor {
   void on_cut_off(GroupId shard);
 
  private:
-  void ask_shard(Copy& victim);
+  void ask_shard(Copy& victim, Time disk_out_of_order_until);
 
   Context& context_;
   MasterLinks& links_;

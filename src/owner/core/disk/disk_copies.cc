@@ -184,6 +184,7 @@ void DiskCopies::set_alone(DiskCopy& copy, bool is_alone) {
   if (copy.is_saved() && std::exchange(copy.is_alone, is_alone) != is_alone) {
     const uint64_t charge = protocol::quota_charge(copy.row.value.size);
     charges_of_those_alone_[namespace_of(copy.row.generation)] += is_alone ? charge : -charge;
+    alone_ += is_alone ? 1 : -1;
   }
 }
 

@@ -32,6 +32,7 @@ struct DiskCopy {
   DiskStage stage = DiskStage::kFree;
   bool is_vouched_for = false;  // As for a Copy.
   bool is_alone = false;        // It is saved, and no copy in memory is.
+  bool is_unreadable = false;   // Its latest read gave an error, which says nothing of its bytes.
 
   bool is_saved() const { return stage == DiskStage::kSaved || stage == DiskStage::kEvicting; }
   // Its row may come from a file, so more than the id must agree.
@@ -97,6 +98,7 @@ class DiskCopies {
   void touch(WriteId value);
   Time last_used(const DiskCopy& copy) const { return order_.last_used(slot_of(copy)); }
   void set_alone(DiskCopy& copy, bool is_alone);
+  bool is_any_alone() const { return alone_ > 0; }
   uint64_t charge_of_those_alone(protocol::NamespaceId space) const;  // To its quota.
   void follow(const protocol::QuotaPlan& plan);
   // The saved copy that should go next, which is never a pin. Null if there is none.
@@ -128,6 +130,7 @@ class DiskCopies {
   absl::btree_map<uint32_t, DiskRowId> by_page_;
   absl::btree_set<DiskRowId> evicting_;
   uint64_t withdrawals_ = 0;
+  int64_t alone_ = 0;
   absl::flat_hash_map<protocol::NamespaceId, uint64_t> charges_of_those_alone_;
   std::array<Total, raw(DiskStage::kEnded) + 1> totals_{};
   // It gets no plan of retentions, which is made for the pools' size. So it is LRU, under quotas.

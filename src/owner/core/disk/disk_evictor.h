@@ -13,6 +13,7 @@ class DiskEvictor {
 
   // Restores the headroom, and has at least so many more pages on their way. False if none are.
   bool make_room(uint64_t pages);
+  void evict(DiskCopy& victim);
   void on_spared(WriteId value);
   // What was asked in an earlier epoch may be lost.
   void on_serving(GroupId shard);
@@ -31,7 +32,6 @@ class DiskEvictor {
   bool gives_way(const DiskCopy& copy, uint64_t to_pages) const;
   void displace(DiskCopy& copy);
   uint64_t pages_coming() const;
-  void evict(DiskCopy& victim);
   void ask_shard(const DiskCopy& victim);
 
   Context& context_;

@@ -33,8 +33,17 @@ bool DiskOperations::on_done(const DiskCompletion& completion) {
   const bool is_write = operation.kind == Kind::kWrite;
   overdue_reads_ -= operation.is_overdue && !is_write ? 1 : 0;
   silent_since_ = context_.now;
+  const bool has_failed = completion.result == DiskResult::kFailed;
+  if (operation.is_overdue || (is_write && has_failed)) {
+    last_mishap_ = context_.now;
+  }
   if (is_write) {
     copy.row.hash = completion.hash;
+    has_failed_latest_write_ = has_failed && !operation.is_overdue;
+  } else if (operation.done) {  // One that was abandoned has failed for that.
+    copy.is_unreadable = has_failed;
+    reads_fail_since_ =
+        has_failed ? std::optional(reads_fail_since_.value_or(context_.now)) : std::nullopt;
   }
   if (operation.done) {
     count(operation.kind, copy.row.value.size, completion.result);
@@ -62,9 +71,15 @@ bool DiskOperations::takes_loads() const {
   return state_ == DiskState::kWorking && !are_reads_stalled();
 }
 
-bool DiskOperations::hangs() const {
+bool DiskOperations::is_unreadable() const {
   return state_ == DiskState::kUnusable ||
-         (are_reads_stalled() && context_.now >= silent_since_ + kDiskHangsAfter);
+         (are_reads_stalled() && context_.now >= silent_since_ + kDiskHangsAfter) ||
+         (reads_fail_since_ && context_.now >= *reads_fail_since_ + kDiskHangsAfter);
+}
+
+bool DiskOperations::is_sound() const {
+  return takes_work() &&
+         (!has_failed_latest_write_ || context_.now >= last_mishap_ + kDiskIsTriedAgainAfter);
 }
 
 DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {

@@ -34,8 +34,12 @@ class DiskOperations {
   bool takes_loads() const;
   // True once for each stall that a write has begun. Only a read can show whether the drive hangs.
   bool take_wish_for_read() { return std::exchange(wants_read_, false); }
-  // A read is overdue, and nothing at all has ended for long.
-  bool hangs() const;
+  bool has_failed_latest_read() const { return reads_fail_since_.has_value(); }
+  // For long, its reads have only hung or failed.
+  bool is_unreadable() const;
+  // Whether a value that came now could be expected to reach the disk.
+  bool is_sound() const;
+  Time last_mishap() const { return last_mishap_; }
 
  private:
   enum class Kind : uint8_t { kWrite, kLoad, kCheck };
@@ -65,6 +69,9 @@ class DiskOperations {
   bool wants_read_ = false;
   Time silent_since_;  // The start of the stall, or the latest result since.
   Time fails_until_;
+  std::optional<Time> reads_fail_since_;  // With no success since.
+  bool has_failed_latest_write_ = false;
+  Time last_mishap_ = Time::min();  // When a write last failed, or an overdue operation ended.
 };
 
 }  // namespace poolkv::owner

@@ -10,15 +10,21 @@ void DiskScrubber::check(DiskCopy& copy, std::function<void()> done) {
       copy, std::nullopt,
       [this, done = std::move(done)](DiskCopy& checked, std::optional<DiskResult> result) {
         if (result != DiskResult::kDone) {
-          lost_copy_reports_.on_damaged(checked);
+          lost_copy_reports_.on_bad_read(checked, result.value_or(DiskResult::kFailed));
         }
         done();
       });
 }
 
 void DiskScrubber::poll(uint64_t rate) {
-  if (rate == 0 || is_checking_ || context_.now < resumes_ || !operations_.takes_work() ||
-      !enforced(Safeguard::kScrubDisk)) {
+  if (is_checking_ || !operations_.takes_work()) {
+    return;
+  }
+  if (operations_.has_failed_latest_read()) {
+    probe();
+    return;
+  }
+  if (rate == 0 || context_.now < resumes_ || !enforced(Safeguard::kScrubDisk)) {
     return;
   }
   const size_t end = std::min(disk_.by_row().size(), next_row_ + kMostDiskRowsPerStep);
@@ -33,6 +39,22 @@ void DiskScrubber::poll(uint64_t rate) {
   if (next_row_ == disk_.by_row().size()) {
     next_row_ = 0;
     rest(kRestBetweenDiskLaps);
+  }
+}
+
+// Anywhere, since the neighbours of a bad sector tell little of the drive.
+void DiskScrubber::probe() {
+  const size_t rows = disk_.by_row().size();
+  if (rows == 0 || context_.now < next_probe_) {
+    return;
+  }
+  next_probe_ = context_.now + kRestBetweenDiskProbes;
+  const size_t first = context_.random.below(rows);
+  for (size_t step = 0; step < std::min(rows, kMostDiskRowsPerStep) && !is_checking_; ++step) {
+    if (DiskCopy& copy = disk_.at(static_cast<DiskRowId>((first + step) % rows)); copy.is_saved()) {
+      is_checking_ = true;
+      check(copy, [this] { is_checking_ = false; });
+    }
   }
 }
 

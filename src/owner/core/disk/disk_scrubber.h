@@ -6,7 +6,7 @@
 namespace poolkv::owner {
 
 // Reads the disk's copies in paced laps, so that one which has gone bad is repaired before its twin
-// does too.
+// does too. After an error it only probes, until some read succeeds.
 class DiskScrubber {
  public:
   DiskScrubber(Context& context, DiskCopies& disk, DiskOperations& operations,
@@ -16,12 +16,13 @@ class DiskScrubber {
         operations_(operations),
         lost_copy_reports_(lost_copy_reports) {}
 
-  // Calls `done`, never at once, when the copy has been found good or has been ended.
+  // Calls `done`, never at once, when the copy has been read, or that has failed.
   void check(DiskCopy& copy, std::function<void()> done);
   // `rate` is in bytes a second. Zero stops the laps.
   void poll(uint64_t rate);
 
  private:
+  void probe();
   void rest(Duration time);
 
   Context& context_;
@@ -31,6 +32,7 @@ class DiskScrubber {
   size_t next_row_ = 0;
   bool is_checking_ = false;
   Time resumes_;
+  Time next_probe_;
   Alarms::Handle wake_up_;
 };
 

@@ -32,7 +32,7 @@ class DiskTier {
 
   // False if the operation is not the tier's.
   bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
-  // Calls `done`, never at once, when the copy has been found good or has been ended.
+  // Calls `done`, never at once, when the copy has been read, or that has failed.
   void check(DiskCopy& copy, std::function<void()> done) { scrubber_.check(copy, std::move(done)); }
   void end_all_cleared() { copies_.end_cleared_on_disk(SIZE_MAX); }
   void poll();
@@ -41,9 +41,16 @@ class DiskTier {
 
   // Whether it is open and not stalled. One bad copy does not make a disk useless.
   bool is_working() const { return operations_.takes_work(); }
+  // A copy that was last offered to the disk by then may still be unwritten for a fault.
+  Time out_of_order_until() const;
+  const DiskOperations& operations() const { return operations_; }
   protocol::DiskReport report() const;
+  // Adds the disk's part to that of the pool.
+  protocol::Fill complete(protocol::Fill fill) const;
 
  private:
+  void offer_what_was_missed();
+
   Context& context_;
   Copies& copies_;
   const Scrubber& pool_scrubber_;
@@ -53,6 +60,9 @@ class DiskTier {
   WriteBehind write_behind_;
   DiskScrubber scrubber_;
   PinKeeper pins_;
+  Time lap_is_for_ = Time::min();   // The latest mishap for which a lap has begun,
+  Time made_up_for_ = Time::min();  // and for which all has been written.
+  size_t slots_left_ = 0;
 };
 
 }  // namespace poolkv::owner

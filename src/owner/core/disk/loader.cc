@@ -51,15 +51,17 @@ void Loader::poll() {
   }
 }
 
-// A copy on a disk that hangs would keep its key from being saved again. Only those that are wanted
-// are given up, so that a disk which comes back has lost little, and starts few repairs.
+bool Loader::is_stranded(const DiskCopy& copy) const {
+  return copy.is_alone && (copy.is_unreadable || operations_.is_unreadable());
+}
+
 bool Loader::can_read(const Copy& copy) {
   const WriteId value = copy.value.id;
   if (copy.ended || !copies_.is_on_disk(value)) {
     return false;
   }
   DiskCopy& source = *copies_.disk().find(value);
-  if (operations_.hangs() && !source.row.is_pinned) {
+  if (!enforced(Safeguard::kOutwaitSilentDisks) && !operations_.takes_loads()) {
     lost_copy_reports_.give_up(source);
   }
   return operations_.takes_loads() && source.is_of(copy.value);
@@ -80,7 +82,7 @@ void Loader::read(uint64_t ticket) {
 
 void Loader::on_read(const Load& load, DiskCopy& source, DiskResult result) {
   if (result != DiskResult::kDone && enforced(Safeguard::kCheckLoads)) {
-    lost_copy_reports_.on_damaged(source);
+    lost_copy_reports_.on_bad_read(source, result);
     return;
   }
   if (load.is_hit) {

@@ -28,6 +28,8 @@ class Loader {
   // Whether the value's bytes are to come from the disk. No pull may write to its copy then.
   bool is_source_of(WriteId value) const;
   bool is_loading(const Copy& copy) const { return tickets_.contains(copy.slot); }
+  // Whether this owner's only copy is on the disk, and cannot be read for now.
+  bool is_stranded(const DiskCopy& copy) const;
   // Only if it is the source. Calls `done`, perhaps at once, when the copy is whole or cannot be
   // loaded.
   void load(WriteId value, Incarnation asker, Purpose purpose, Done done);

@@ -24,12 +24,13 @@ inline constexpr uint64_t kPoolPerDiskWindow = 16;
 inline constexpr Duration kDiskTimeout = 2s;
 // Beyond that, an operation has the time that all those under way would take at this rate.
 inline constexpr uint64_t kSlowestDiskRate = 64 * kMiB;
-// A stalled disk that has given no result for this long, not even to a read, gives up the copies
-// that are asked of it.
+// When a disk's reads have only hung or failed for this long, its copies cease to count.
 inline constexpr Duration kDiskHangsAfter = 3s;
 // Its reader has gone elsewhere by then, and it would only hold up those that still wait.
 inline constexpr Duration kLongestWaitForLoad = 2s;
 inline constexpr Duration kPauseAfterWriteError = 1s;
+// Only a write shows that a disk takes them again, and repairs may be all that would bring one.
+inline constexpr Duration kDiskIsTriedAgainAfter = 10s;
 // A disk is reported as failing for this long after an error, so that monitoring sees it.
 inline constexpr Duration kDiskFailsFor = 60s;
 
@@ -54,6 +55,7 @@ inline constexpr uint64_t kPoolPerDiskBacklog = 2;
 // A check is one request to the drive, however small its value.
 inline constexpr uint64_t kLeastDiskCheck = 256 * kKiB;
 inline constexpr Duration kRestBetweenDiskLaps = 10s;
+inline constexpr Duration kRestBetweenDiskProbes = 250ms;
 
 // ---- Bounds on the work of one call, which holds up the whole owner.
 

@@ -16,8 +16,10 @@ void LostCopyReports::disown(const protocol::Value& value) {
                  [this, value](protocol::WriteOutcome /*outcome*/) { under_way_.erase(value.id); });
 }
 
-void LostCopyReports::on_damaged(DiskCopy& copy) {
-  if (copy.stage != DiskStage::kEnded) {
+void LostCopyReports::on_bad_read(DiskCopy& copy, DiskResult result) {
+  if (result == DiskResult::kFailed && enforced(Safeguard::kEndOnlyMismatches)) {
+    unreadable_.push_back(copy.row.value.id);
+  } else if (copy.stage != DiskStage::kEnded) {
     context_.host.on_bad_copy(copy.row.value, BadCopy::kDamagedOnDisk);
     give_up(copy);
   }

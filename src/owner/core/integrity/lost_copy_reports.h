@@ -15,8 +15,10 @@ class LostCopyReports {
 
   // The record has named this owner, whose copy is gone.
   void disown(const protocol::Value& value);
-  // Both end the copy on the disk, and disown the value unless it is in memory too.
-  void on_damaged(DiskCopy& copy);
+  // Only a mismatch proves that the bytes are gone. After an error the copy stays, to be mended.
+  void on_bad_read(DiskCopy& copy, DiskResult result);
+  std::vector<WriteId> take_unreadable() { return std::exchange(unreadable_, {}); }
+  // Ends the copy on the disk, and disowns the value unless it is in memory too.
   void give_up(DiskCopy& copy);
   // A leader has just sent the record. If it names this owner, there must be a whole copy.
   void on_record(const protocol::Record& record);
@@ -31,6 +33,7 @@ class LostCopyReports {
   Lookups& lookups_;
   ShardWrites& writes_;
   std::set<WriteId> under_way_;
+  std::vector<WriteId> unreadable_;  // Since the last poll.
 };
 
 }  // namespace poolkv::owner

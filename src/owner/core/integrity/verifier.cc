@@ -14,7 +14,7 @@ Duration timeout_for(uint32_t size) {
 
 }  // namespace
 
-void Verifier::verify(const protocol::Record& record, Done done) {
+void Verifier::verify(const protocol::Record& record, Done done, bool is_for_a_save) {
   if (!enforced(Safeguard::kAskHolders)) {
     done(true);
     return;
@@ -25,7 +25,8 @@ void Verifier::verify(const protocol::Record& record, Done done) {
                         std::move(done),
                         context_.alarms.set(context_.now + timeout_for(record.value.size),
                                             [this, id] { finish(id, false); })};
-  const protocol::Verify request{id, record.value.key, record.value.id, context_.self};
+  const protocol::Verify request{id, record.value.key, record.value.id, context_.self,
+                                 is_for_a_save};
   for (const Incarnation holder : holders) {
     if (holder == context_.self) {
       on_verify(request);
@@ -45,12 +46,50 @@ void Verifier::on_verify(const protocol::Verify& request) {
   } else if (!enforced(Safeguard::kVerifyBytes)) {
     answer(request, true);
   } else if (loader_.is_source_of(request.value)) {
-    loader_.load(request.value, request.sender, Loader::Purpose::kUpkeep,
-                 [this, request] { answer_once_read(request); });
+    load(request);
   } else {
-    copies_.note_use_on_disk(request.value);  // So the copy that is read is no mere cache.
-    const Time expires = context_.now + timeout_for(copies_.peek(request.value)->value.size);
-    scrubber_.verify(request.value, expires, [this, request] { answer_once_read(request); });
+    check_in_memory(request);
+  }
+}
+
+void Verifier::load(const protocol::Verify& request) {
+  // A load that is under way may have read its bytes before the save began.
+  const Copy* copy = copies_.peek(request.value);
+  const bool is_joined =
+      copy != nullptr && loader_.is_loading(*copy) && enforced(Safeguard::kVerifyAfterJoining);
+  loader_.load(request.value, request.sender, Loader::Purpose::kUpkeep, [this, request, is_joined] {
+    if (!has_in_memory(request.value)) {
+      give_way(request);
+      answer(request, false);
+    } else if (is_joined) {
+      check_in_memory(request);
+    } else {
+      answer(request, true);
+    }
+  });
+}
+
+void Verifier::check_in_memory(const protocol::Verify& request) {
+  copies_.note_use_on_disk(request.value);  // So the copy that is read is no mere cache.
+  const Copy* copy = copies_.peek(request.value);
+  if (copy == nullptr) {
+    answer(request, false);  // It has turned out to be cleared.
+    return;
+  }
+  scrubber_.verify(request.value, context_.now + timeout_for(copy->value.size),
+                   [this, request] { answer(request, has_in_memory(request.value)); });
+}
+
+// A save has bytes for the key, and must not wait for a disk. So an unpinned value is evicted for
+// it, as it would be if this owner were away.
+void Verifier::give_way(const protocol::Verify& request) {
+  DiskCopy* copy = copies_.disk().find(request.value);
+  if (copy == nullptr || copy->stage != DiskStage::kSaved || copy->row.is_pinned) {
+    return;
+  }
+  const bool is_save = *request.is_for_a_save || !protocol::names(copy->holders, request.sender);
+  if (is_save && loader_.is_stranded(*copy) && enforced(Safeguard::kGiveWayToSaves)) {
+    disk_evictor_.evict(*copy);
   }
 }
 
@@ -59,9 +98,9 @@ bool Verifier::counts_as_holder(WriteId value) const {
 }
 
 // A copy that has failed its check or its load is not in memory now.
-void Verifier::answer_once_read(const protocol::Verify& request) {
-  const Copy* copy = copies_.peek(request.value);
-  answer(request, copy != nullptr && copy->whole && counts_as_holder(request.value));
+bool Verifier::has_in_memory(WriteId value) const {
+  const Copy* copy = copies_.peek(value);
+  return copy != nullptr && copy->whole && counts_as_holder(value);
 }
 
 void Verifier::answer(const protocol::Verify& request, bool ok) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "owner/core/disk/disk_evictor.h"
 #include "owner/core/disk/loader.h"
 #include "owner/core/integrity/scrubber.h"
 #include "owner/core/peers/fleet.h"
@@ -15,17 +16,18 @@ class Verifier {
   using Done = std::function<void(bool has_all_copies)>;
 
   Verifier(Context& context, Fleet& fleet, Copies& copies, LostCopyReports& lost_copy_reports,
-           Scrubber& scrubber, Loader& loader)
+           Scrubber& scrubber, Loader& loader, DiskEvictor& disk_evictor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lost_copy_reports_(lost_copy_reports),
         scrubber_(scrubber),
-        loader_(loader) {}
+        loader_(loader),
+        disk_evictor_(disk_evictor) {}
 
   // True only if every holder had a good copy at some moment between this call and `done`, which
   // may be called at once. False proves nothing: a holder may merely be slow.
-  void verify(const protocol::Record& record, Done done);
+  void verify(const protocol::Record& record, Done done, bool is_for_a_save = false);
 
   void on_verify(const protocol::Verify& request);
   void on_verified(const protocol::Verified& answer);
@@ -38,7 +40,10 @@ class Verifier {
   };
 
   bool counts_as_holder(WriteId value) const;
-  void answer_once_read(const protocol::Verify& request);
+  void load(const protocol::Verify& request);
+  void check_in_memory(const protocol::Verify& request);
+  void give_way(const protocol::Verify& request);
+  bool has_in_memory(WriteId value) const;
   void answer(const protocol::Verify& request, bool ok);
   void finish(protocol::VerificationId id, bool has_all_copies);
 
@@ -48,6 +53,7 @@ class Verifier {
   LostCopyReports& lost_copy_reports_;
   Scrubber& scrubber_;
   Loader& loader_;
+  DiskEvictor& disk_evictor_;
   std::map<protocol::VerificationId, Verification> verifications_;
   protocol::VerificationId last_id_{};
 };

@@ -34,9 +34,12 @@ void ExistingValues::on_answer(const std::weak_ptr<OnVerdict>& search, const Ans
     // Only a repair can give a pinned value its copies back.
     conclude(record.pinned ? Verdict::kInDoubt : Verdict::kNone);
   } else if (!search.expired()) {
-    verifier_.verify(record, [conclude](bool has_all_copies) {
-      conclude(has_all_copies ? Verdict::kVerified : Verdict::kInDoubt);
-    });
+    verifier_.verify(
+        record,
+        [conclude](bool has_all_copies) {
+          conclude(has_all_copies ? Verdict::kVerified : Verdict::kInDoubt);
+        },
+        /*is_for_a_save=*/true);
   }
 }
 
