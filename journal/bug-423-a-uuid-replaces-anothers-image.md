@@ -10,6 +10,9 @@ different servers, and take any name at all on the endpoint for tokens. 0.32 als
 **The fix.** `vllm/weights/inputs.py` replaces the name, as the request reaches the engine, by a SHA-256 of the tensors that the model will be given. The encoder's cache and
 the blocks' hashes go by that, whatever a front end has done.
 
+That fix at first gave one name to all images of one size that are sent as a `uuid` and a grid alone, as to a decoder. Those now keep the `uuid` in their name.
+vLLM takes them from any client once it has a connector, and one ended a 0.32 server in its encoder. There such a request now fails alone, unless another connector may bring its pages.
+
 **What else was considered.** To tag a `uuid`, as 0.36 does, mends only the first of those four.
 
 **What stays.** vLLM's own cache of processed images still goes by its names. So the one server that was lied to can show the model the wrong picture, as it does without poolkv.

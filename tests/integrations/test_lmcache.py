@@ -5,9 +5,11 @@ import json
 import select
 from contextlib import ExitStack, closing
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 import torch
+from lmcache.v1.distributed import storage_manager
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_config
@@ -123,6 +125,17 @@ def test_only_adapters_with_one_encoding_share_chunks(cluster, adapter, key):
     assert encoding("float8_e4m3fn").store(keys, torch.randn(1, 1024))
     assert encoding("float8_e5m2").look_up(keys) == encoding(None).look_up(keys) == [False]
     assert encoding("float8_e4m3fn", shared=True).look_up(keys) == [True]
+
+
+def test_an_adapter_whose_servers_settings_are_not_in_sight_is_refused(cluster):
+    """As one that is added to a running server."""
+    spec = json.dumps(documented_config("lmcache", cluster.owners[0].socket))
+    (config,) = parse_args_to_l2_adapters_config(argparse.Namespace(l2_adapter=[spec])).adapters
+    with (
+        mock.patch.object(storage_manager, "resolve_l1_affinity"),
+        pytest.raises(ValueError, match="cannot see how this LMCache server encodes"),
+    ):
+        storage_manager.StorageManager._build_l2_adapter(mock.MagicMock(), config)
 
 
 def test_the_largest_chunks(start_cluster, adapter):

@@ -80,6 +80,7 @@ def runner_of(weights, hf_config):
     layer = torch.nn.Module()
     layer.weight = torch.nn.Parameter(torch.tensor(list(weights.encode())), False)
     config = SimpleNamespace(hf_config=hf_config, context_len=hf_config.max_position_embeddings)
+    config.is_encoder_decoder = False
     runner = mock.Mock(model=layer, model_config=config)
     runner.weight_updater.load_rejection.return_value = None
     runner.weight_updater.end_weight_update.return_value = None
@@ -527,6 +528,48 @@ def test_sglangs_variables_are_in_the_name_unless_they_are_harmless(cluster, ran
         assert rank(cluster.owners[0]).prefetch() == []
 
 
+def test_a_variable_that_only_a_layer_reads_is_in_the_name(cluster, rank, monkeypatch):
+    assert len(rank(cluster.owners[0]).back_up()) == PAGES
+    monkeypatch.setenv("SGLANG_PORT_30000_TCP_ADDR", "a service of Kubernetes")
+    assert len(rank(cluster.owners[0]).prefetch()) == PAGES
+    monkeypatch.setenv("SGLANG_USE_FIA_NZ", "1")
+    assert rank(cluster.owners[0]).prefetch() == []
+
+
+def test_a_pools_second_transfer_does_not_hide_the_failure_of_its_first(cluster, rank, chain):
+    backend = rank(cluster.owners[0]).backend
+    backend.register_mem_host_pool_v2(host_pool("page_first")[1], PoolName.SWA)
+    lost, saved = (
+        PoolTransfer(PoolName.SWA, torch.arange(PAGE), keys=[each]) for each in chain[:2]
+    )
+    assert backend.batch_set_v2([saved]) == {PoolName.SWA: [True]}
+    assert backend.batch_get_v2([lost, saved]) == {PoolName.SWA: [False]}
+
+
+def test_cross_attention_is_refused(cluster, rank):
+    started = rank(cluster.owners[0])
+    started.scheduler.runner.model_config.is_encoder_decoder = True
+    with pytest.raises(ValueError, match="such as Mllama"):
+        PoolKVStorage(started.controller.storage_config)
+
+
+def answer_of(scheduler):
+    sent = scheduler.send_control_output = mock.Mock()
+    wait_until(lambda: scheduler.ingest_requests() or sent.called, "it answers", 2 * PATIENCE)
+    return sent.call_args.args[0]
+
+
+def test_a_clear_does_not_wait_for_the_store_on_the_schedulers_thread(cluster, rank):
+    server, may_end = rank(cluster.owners[0]), threading.Event()
+    server.scheduler.tree_cache = mock.Mock(cache_controller=server.controller)
+    server.scheduler.send_control_output = mock.Mock(side_effect=AssertionError)
+    server.backend.clear_namespace = lambda: may_end.wait(PATIENCE)
+    assert server.scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()) is None
+    server.scheduler.ingest_requests()
+    may_end.set()
+    assert answer_of(server.scheduler).success
+
+
 def test_a_mamba_state_is_not_read_as_another_type(cluster, rank):
     backend = rank(cluster.owners[0]).backend
     state = [PoolTransfer(PoolName.MAMBA, torch.tensor([1]), keys=["a prefix"])]
@@ -553,7 +596,8 @@ def test_clearing_is_not_reported_as_done(cluster, rank):
     scheduler = server.scheduler
     scheduler.enable_hierarchical_cache = True
     scheduler.tree_cache = mock.Mock(cache_controller=server.controller)
-    assert not scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()).success
+    scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput())
+    assert not answer_of(scheduler).success
     server.controller.detach_storage_backend()
     assert scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()).success
 
@@ -645,6 +689,7 @@ def test_only_a_request_to_the_endpoint_clears_its_namespace(cluster, rank, key)
     server.scheduler.flush_cache()
     assert len(server.prefetch()) == PAGES
     server.scheduler.tree_cache = cache = mock.Mock(cache_controller=server.controller)
-    assert server.scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()).success
+    server.scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput())
+    assert answer_of(server.scheduler).success
     cache.storage_existence_cache.clear.assert_called_once()
     assert rank(cluster.owners[3], settings).prefetch() == []

@@ -118,7 +118,7 @@ class Engine:
             has_requests=lambda: True,
             has_unfinished_requests=lambda: True,
             reset_prefix_cache=self._reset,
-            encoder_cache_manager=SimpleNamespace(cached={}),
+            encoder_cache_manager=SimpleNamespace(cached={}, freed=[]),
         )
         with mock.patch.object(watcher, "server_facts", return_value=None):
             self.watcher.attach(self.scheduler)

@@ -45,6 +45,27 @@ def test_settings_that_change_no_byte_do_not_part_engines(start, monkeypatch):
     assert start(3, **flags).run(TOKENS) == ALL
 
 
+def test_a_layers_setting_among_the_samplers_parts_engines(start):
+    def hit(**generation):
+        return start(0, override_generation_config=generation).run(TOKENS)
+
+    assert hit(attn_temperature_tuning=0) == hit(attn_temperature_tuning=1) == 0
+    assert hit(attn_temperature_tuning=1, temperature=0.5, max_new_tokens=9) == ALL
+
+
+def test_a_variable_that_only_a_kernel_reads_parts_engines(start, monkeypatch):
+    start(0).run(TOKENS)
+    monkeypatch.setenv("MINIMAX_PORT_8000_TCP_ADDR", "a service of Kubernetes")
+    assert start(3).run(TOKENS) == ALL
+    monkeypatch.setenv("FLA_TRIL_PRECISION", "tf32")
+    assert start(3).run(TOKENS) == 0
+
+
+def test_a_worker_of_another_class_parts_engines(start):
+    start(0).run(TOKENS)
+    assert start(3, worker_cls="steering.Worker").run(TOKENS) == 0
+
+
 def test_the_length_parts_engines_of_a_model_that_is_not_known_to_ignore_it(start, monkeypatch):
     monkeypatch.setattr(facts, "BLIND_TO_LENGTH", ())
     start(0).run(TOKENS)

@@ -85,3 +85,11 @@ def test_prompts_that_use_the_same_embeddings_differently_share_no_page(start, o
     start(0).run(**with_embeddings([5]))
     assert start(3).run(**other) == 0
     assert start(3).run(**with_embeddings([5], length=100)) == 96
+
+
+def test_an_argument_that_a_model_may_read_is_in_the_hashes(start):
+    start(0).run(TOKENS, extra_args={"segments": [9, 40], "mode": 1})
+    engine = start(3)
+    for other in ({}, {"segments": [9, 41], "mode": 1}, {"segments": torch.zeros(2)}):
+        assert engine.run(TOKENS[:100], extra_args=other) == 0
+    assert engine.run(TOKENS, extra_args={"mode": 1, "segments": [9, 40]}) == ALL

@@ -1,10 +1,13 @@
 """An image is named by what the model is given, through the connector and the tier."""
 
+from unittest import mock
+
 import pytest
 import torch
 from test_vllm_connector import TOKENS, model  # noqa: F401
 from test_vllm_hashes import ALL, with_no_encoder  # noqa: F401
 from test_vllm_priority import start  # noqa: F401
+from vllm.distributed.ec_transfer.ec_connector.utils import PlaceholderMetadataResolver
 from vllm.multimodal import inputs
 
 from poolkv.integrations.vllm.weights import facts
@@ -36,6 +39,26 @@ def test_an_image_that_is_not_shown_cannot_take_the_name_of_one_that_was(start):
     (shown,) = first.add(TOKENS, **image("cat", CAT)).mm_features
     first.drain()
     assert start(3).run(TOKENS, **image(shown.identifier, None)) == 0
+
+
+@pytest.mark.parametrize("sign", ["declared", "on the CPU", "flagged"])
+def test_images_of_which_only_the_size_is_shown_keep_their_own_names(start, sign):
+    """As a decoder gets them, whose pages another connector brings."""
+
+    def outline(name):
+        kind = inputs.MultiModalBatchedField(keep_on_cpu=sign == "on the CPU")
+        grid = inputs.MultiModalFieldElem(torch.tensor([1, 8, 20]), kind)
+        item, place = inputs.MultiModalKwargsItem({"grid": grid}), inputs.PlaceholderRange(9, 40)
+        feature = inputs.MultiModalFeatureSpec(item, "image", name, place)
+        feature.is_metadata_only = sign == "flagged"
+        return [feature]
+
+    declared = {"grid"} if sign == "declared" else set()
+    with mock.patch.object(PlaceholderMetadataResolver, "fields_for", return_value=declared):
+        engine = start(0)
+        engine.run(TOKENS, mm_features=outline("cat"))
+        assert engine.run(TOKENS, mm_features=outline("dog")) == 0
+        assert engine.run(TOKENS, mm_features=outline("cat")) == ALL
 
 
 def test_no_block_of_an_earlier_epoch_is_loaded(start, monkeypatch):

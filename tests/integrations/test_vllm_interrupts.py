@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 from test_vllm_connector import CHUNK, TOKENS, failing_loads, held_up, model, start  # noqa: F401
+from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
 from known_bugs import known_bug, promise
@@ -85,6 +86,19 @@ def test_a_save_gives_back_its_pages_if_the_step_that_reports_it_is_interrupted(
     end_transfers(engine)
     interrupt_a_step(engine)
     engine.drain()
+
+
+def test_the_next_step_finds_no_page_that_an_interrupted_one_left_unwritten(start):
+    engine = start(0, transfer={"kv_role": "kv_producer"})
+    core = mock.MagicMock(scheduler=engine.scheduler)
+    core._should_throttle_prefills.return_value = False
+    core.model_executor.execute_model.side_effect = KeyboardInterrupt
+    request = engine.add(TOKENS[:60])  # Too short to wait for a lookup.
+    with pytest.raises(KeyboardInterrupt):
+        EngineCore.step(core)
+    assert request.num_computed_tokens == 60
+    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    assert engine.run(TOKENS[:60]) == 0
 
 
 @known_bug(87)

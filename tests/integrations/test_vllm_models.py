@@ -6,6 +6,7 @@ import pytest
 import torch
 from test_vllm_connector import (  # noqa: F401
     CHUNK,
+    LAYERS,
     TOKENS,
     crowd,
     failing_loads,
@@ -369,3 +370,17 @@ def test_pipelines_and_drafts_are_refused_through_lmcache(start, model, stages, 
     config.kv_transfer_config = KVTransferConfig(**documented_json("lmcache")[1])
     with pytest.raises(ValueError, match=reason):
         check_config(config)
+
+
+@pytest.mark.parametrize("beyond_a_chunk", [7, 40])
+@pytest.mark.parametrize("kind", [*LAYERS, *HYBRIDS])
+def test_a_decoder_finds_a_prefill_that_only_vllms_own_cache_had(start, kind, beyond_a_chunk):
+    shape = {"layers": (LAYERS | HYBRIDS)[kind]}
+    shape["settings"] = BY_PAGES if kind in HYBRIDS else PATIENT
+    prefill, tokens = start(0, **shape), prompt("any", ALL + beyond_a_chunk)
+    prefill.run(tokens)
+    whole = start(3, **shape).run(tokens)
+    assert whole >= ALL and prefill.scheduler.poolkv_watcher.resets.clear_pool()
+    prefill.run(tokens, transfer_params={"do_remote_decode": True})
+    assert start(3, **shape).run(tokens) == whole
+    assert prefill.run(tokens, transfer_params={"do_remote_decode": True}) >= whole

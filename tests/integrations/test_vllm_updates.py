@@ -106,10 +106,18 @@ def test_a_pause_that_keeps_requests_can_clear_the_cache_during_a_load(start):
     assert engine.run(TOKENS) == ALL
 
 
-def test_an_image_that_the_old_weights_encoded_stays_out_of_the_pool(start):
+@pytest.mark.parametrize("state", ["in use", "unused", "freed since the last step"])
+def test_an_image_that_the_old_weights_encoded_stays_out_of_the_pool(start, state):
     image = {"mm_features": [MultiModalFeatureSpec(None, "image", "cat", PlaceholderRange(9, 40))]}
-    engine = start(0)
-    engine.scheduler.encoder_cache_manager.cached["absent:cat"] = {"a running request"}
+    engine, name = start(0), "absent:cat"
+    encoded = engine.scheduler.encoder_cache_manager
+    if state == "in use":
+        encoded.cached[name] = {"a running request"}
+    elif state == "unused":
+        encoded.cached[name] = set()
+        encoded.freeable[name] = encoded.num_embeds_by_hash[name] = 40
+    else:
+        encoded.freed.append(name)
     with mock.patch("vllm.v1.request.Request.has_encoder_inputs", False):
         updated(engine).run(TOKENS, **image)
         assert updated(start(3)).run(TOKENS, **image) == 0

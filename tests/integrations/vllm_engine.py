@@ -156,13 +156,14 @@ class Engine:
         transfer_params=None,
         prompt_logprobs=None,
         is_misled=False,
+        extra_args=(),
         **options,
     ) -> Request:
         """One that `is_misled` may read wrong blocks, and all that it writes is wrong."""
         sampling = SamplingParams(
             max_tokens=max_tokens, ignore_eos=True, prompt_logprobs=prompt_logprobs
         )
-        sampling.extra_args = {"kv_transfer_params": transfer_params}
+        sampling.extra_args = {"kv_transfer_params": transfer_params, **dict(extra_args)}
         lookahead = self._config.num_hash_lookahead_tokens
         hasher = kv_cache_utils.get_request_block_hasher(self._hash_tokens, sha256, lookahead)
         name = str(next(self._ids))

@@ -37,7 +37,7 @@ _REST_SECONDS = 1.0
 # No save begins that would stand in line for more than this share of its timeout.
 _LINE_SHARE = 0.25
 _PLAIN_NAMESPACE = re.compile("[ -~]{0,255}")
-# How often a process that was denied its namespace asks again. Its server's others may be in it.
+# How often a process asks the masters again for a namespace for which they had no room.
 _MOVE_EVERY_SECONDS = 5.0
 _LEAST_CLEAR_SECONDS = 10.0  # It may have to outwait a failover and a failed owner's lease.
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
@@ -260,17 +260,18 @@ class BlockCache:
 
     def _connect(self, deadline: Deadline) -> poolkv.Client:
         """Where there is no namespace to be had, the keys' prefix alone keeps engines apart."""
-        self._move_at = time.monotonic() + _MOVE_EVERY_SECONDS
         try:
             client = poolkv.connect(self._socket, deadline.left(), namespace=self._name_in_pool)
-            self._move_at = math.inf
+            wait = math.inf
         except (poolkv.Refused, poolkv.InvalidArgument) as error:
+            # An upgrade may finish, and a clear follow, before the next call. The owner knows.
+            wait = 0 if isinstance(error, poolkv.Refused) else _MOVE_EVERY_SECONDS
             client = self._client or poolkv.connect(self._socket, deadline.left())
             if client is not self._client:
                 _log.warning(
                     "poolkv keeps this engine's blocks in the default namespace: %s", error
                 )
-        self._client = client
+        self._client, self._move_at = client, time.monotonic() + wait
         return client
 
     def _keys(self, store: poolkv.Client, names: Iterable[Name], timeout: float) -> list[bytes]:

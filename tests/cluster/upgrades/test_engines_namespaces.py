@@ -13,7 +13,7 @@ from poolkv.integrations._cache import BlockCache, Deadline
 from released import RELEASED_BIN, use_programs
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def asking_at_each_call(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_cache, "_MOVE_EVERY_SECONDS", 0)
 
@@ -47,6 +47,7 @@ def test_it_moves_into_its_namespace_once_the_upgrade_is_finished(
     assert read(cluster.connect(0), "model\0early") == b"block"
 
 
+@pytest.mark.usefixtures("asking_at_each_call")
 def test_it_starts_in_a_fleet_with_too_many_namespaces_and_joins_a_process_that_got_one(
     cluster: Cluster, store: poolkv.Client
 ) -> None:

@@ -1,10 +1,13 @@
 """Real servers are asked about pictures. Each has its own copy of the model, in its own folder."""
 
+import base64
 import io
 import json
 from contextlib import ExitStack, closing
+from urllib.error import HTTPError
 
 import pytest
+import torch
 from PIL import Image
 from vllm.multimodal.hasher import MultiModalHasher
 from vllm.multimodal.media import MediaWithBytes
@@ -57,3 +60,27 @@ def test_a_picture_hits_whatever_the_models_path(servers):
     first.finish_saves_and_forget()
     loaded = chat(second, picture(5))
     assert loaded.cached_tokens == 256 and loaded.tokens == computed.tokens
+
+
+def test_a_picture_of_which_only_the_size_is_sent_fails_alone(servers):
+    """vLLM takes these from any client once it has a connector, and 0.32 would try to encode it."""
+    server = servers[1]
+    before = chat(server, picture(7), "seen")
+    torch.save(torch.tensor([1, 32, 32]), grid := io.BytesIO())
+    size = {"image_grid_thw": base64.b64encode(grid.getvalue()).decode()}
+    for name in ("seen", "unseen"):
+        content = [{"type": "image_embeds", "image_embeds": size, "uuid": name}]
+        body = {"model": "model", "messages": [{"role": "user", "content": content}]}
+        with pytest.raises(HTTPError):
+            server.call("/v1/chat/completions", body)
+    assert chat(server, picture(7)).tokens == before.tokens
+
+
+def test_a_picture_that_was_seen_is_encoded_again_after_a_reload(servers, tmp_path):
+    """Bug 427. It leaves the servers with equal weights."""
+    first, second = servers
+    chat(first, picture(6))
+    reload = {"weights_path": str(write_qwen2_5_vl(tmp_path, seed=1))}
+    for server in servers:
+        server.call("/collective_rpc", {"method": "reload_weights", "kwargs": reload})
+    assert chat(first, picture(6)).tokens == chat(second, picture(6), cache_salt="own").tokens

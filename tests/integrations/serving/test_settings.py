@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 import torch
 import transformers
+from judged import outside_vllms_keys, unjudged
 
 from engines import PATIENT
 from harness import MIB
@@ -14,6 +15,10 @@ from vllm_servers import Server, on_poolkv, serving
 pytestmark = pytest.mark.timeout(1800)
 
 FITTED = 1920
+
+
+def test_all_that_this_vllm_takes_is_classed():
+    assert unjudged("vllm", outside_vllms_keys()) == []
 
 
 def test_a_length_that_was_fitted_after_longrope_chose_its_factors(cluster, tmp_path):

@@ -22,24 +22,39 @@ NOT_IN_KEYS = {
         adapter_params class_name eviction_config max_capacity_gb module_path persist_config shared
     """,
 }
+# By their qualified names: the calls that build a server's backend, and each one's configuration.
+_BUILDERS = {
+    "_create_native_plugin_l2_adapter": "config",
+    "StorageManager._build_l2_adapter": "config",  # That of an adapter around ours, if any.
+    "StorageManager.__init__": "config",
+    "_start_cache_server": "mp_config",
+}
 
 
-def server_facts() -> dict[str, object]:
-    """Empty if LMCache is not the caller."""
-    facts: dict[str, object] = {}
-    for frame, _ in traceback.walk_stack(None):
-        if not frame.f_globals.get("__name__", "").startswith("lmcache."):
-            continue
-        for config in frame.f_locals.values():
-            kind = type(config).__name__
-            if kind in NOT_IN_KEYS:
-                names = vars(config).keys() - NOT_IN_KEYS[kind].split()
-                facts[kind] = {name: _plain(getattr(config, name)) for name in names}
-            elif kind == "StorageManagerConfig":
-                # An engine computes on from what another adapter has compressed, and stores that.
-                encodings = (each.serde_config for each in config.l2_adapter_config.adapters)
-                facts["encodings"] = [_plain(each) for each in encodings if each]
-    return facts
+def server_facts() -> list[object]:
+    """Only the adapter's own for LMCache's tools, which use it bare."""
+    configs = {
+        name: frame.f_locals[_BUILDERS[name]]
+        for frame, _ in traceback.walk_stack(None)
+        if (name := frame.f_code.co_qualname) in _BUILDERS
+    }
+    own, outermost, storage, server = map(configs.get, _BUILDERS)
+    if outermost is None:
+        return [own and _fields_of(own)]
+    if own is None or storage is None or server is None:
+        raise ValueError(
+            "poolkv cannot see how this LMCache server encodes its chunks: give the adapter to "
+            "`lmcache server` at its start, as a `native_plugin` in --l2-adapter"
+        )
+    # An engine computes on from what another adapter has compressed, and stores that.
+    encodings = (each.serde_config for each in storage.l2_adapter_config.adapters)
+    others = [_plain(each) for each in encodings if each]
+    return [_fields_of(own), _fields_of(server), _plain(outermost.serde_config), others]
+
+
+def _fields_of(config: Any) -> dict[str, object]:
+    names = vars(config).keys() - NOT_IN_KEYS[type(config).__name__].split()
+    return {name: _plain(getattr(config, name)) for name in names}
 
 
 def _plain(value: Any) -> object:

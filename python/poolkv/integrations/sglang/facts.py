@@ -76,6 +76,12 @@ _NOT_IN_KEYS = frozenset(
 _VARIABLES_NOT_IN_KEYS = re.compile(
     r"_(API_KEY|DIR|HOST|HOSTNAME|IP|PATH|PEERS|PORT|RUN_ID|TIMEOUT)$"
     r"|^SGLANG_(DISTRIBUTED_INIT|IS_FIRST_RANK|LOG|RAY)_"
+    r"|_SERVICE_PORT_|_PORT_\d"  # Kubernetes sets these for each service, whatever it is called.
+)
+# Its layers read many of these directly, so that its list lacks them.
+UNLISTED_VARIABLES = re.compile(
+    r"(SGLANG|SGL|AITER|ASCEND_USE|DG_USE|FLASHINFER_(DISABLE|USE)|MINIMAX|TIMM|TRTLLM)_"
+    r"|(CK_MOE|USE_TRITON_W8A8_FP8_KERNEL)$"
 )
 
 
@@ -89,7 +95,8 @@ def server_facts() -> str:
     variables = {
         name: each
         for name, each in os.environ.items()
-        if hasattr(envs, name) and not _VARIABLES_NOT_IN_KEYS.search(name)
+        if hasattr(envs, name) or UNLISTED_VARIABLES.match(name)
+        if not _VARIABLES_NOT_IN_KEYS.search(name)
     }
     # Hardware decides what a dtype such as fp8 means.
     device = torch.accelerator.current_accelerator(check_available=True)

@@ -189,12 +189,16 @@ class PoolKVStorage(HiCacheStorage):
         self, transfers: list[PoolTransfer], extra_info: Any, move: _Move
     ) -> dict[str, list[bool]]:
         deadline = Deadline(self._cache.timeout)
-        results = {}
+        results: dict[str, list[bool]] = {}
         for transfer in transfers:
             keys = transfer.keys or []
             pages = _pages(self.registered_pools[transfer.name], transfer.host_indices, len(keys))
             names = self._names(keys, transfer.name)
-            results[transfer.name] = move(names, pages, deadline) if names else [False] * len(keys)
+            # SGLang takes one result for each pool, so it must not hide an earlier one's failure.
+            goes_on = names and all(results.get(transfer.name, ()))
+            results[transfer.name] = (
+                move(names, pages, deadline) if goes_on else [False] * len(keys)
+            )
             if self._events and transfer.name == PoolName.KV:
                 self._events.watch(keys, names, extra_info)
         return results

@@ -10,7 +10,9 @@ from __future__ import annotations
 import logging
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import torch
@@ -162,6 +164,8 @@ class Watcher:
 
 
 watcher = Watcher()
+_clearing = ThreadPoolExecutor(1, "poolkv-clear")
+_clears: deque[tuple[Any, Future[bool]]] = deque()  # Requests that have no answer yet.
 
 
 def _is_true_of_any_rank(own: bool) -> bool:
@@ -183,6 +187,11 @@ def _our_backend(controller: Any) -> Any:
 def _refuse_models(scheduler: Any) -> None:
     for _, runner in scheduler.weight_updater._select_runners():
         refuse_rotation_by_batch(runner.model, runner.model_config.context_len, "--context-length")
+        if runner.model_config.is_encoder_decoder:
+            raise ValueError(
+                "poolkv cannot serve a model with cross-attention, such as Mllama: a hit could end "
+                "among its encoder's tokens, which SGLang takes only whole"
+            )
         looks_ahead = any(hasattr(layer, "prepare_attn_masks") for layer in runner.model.modules())
         if looks_ahead and runner.model_config.is_multimodal:
             raise ValueError(
@@ -237,6 +246,7 @@ def _handle(handle: Callable[..., None], scheduler: Any, request: Any) -> None:
 
 def _ingest(ingest: Callable[..., Any], scheduler: Any, *args: Any, **kwargs: Any) -> Any:
     watcher.check_for_backups(scheduler)
+    _answer_clears(scheduler)
     # A paused loop hears of no backup's end, and one that had waited would forbid every flush.
     is_paused = watcher.is_wanted and scheduler.pause_state.paused
     if is_paused and scheduler.tree_cache.transfers_in_flight():
@@ -245,14 +255,21 @@ def _ingest(ingest: Callable[..., Any], scheduler: Any, *args: Any, **kwargs: An
 
 
 def _clear(clear: Callable[..., Any], scheduler: Any, request: Any) -> Any:
-    """SGLang would answer with success, whatever its backend says."""
-    from sglang.srt.managers.io_struct import ClearHiCacheReqOutput
-
+    """SGLang would wait for its backend, and answer with success whatever that says."""
     if not (backend := _our_backend(getattr(scheduler.tree_cache, "cache_controller", None))):
         return clear(scheduler, request)
-    is_done = backend.clear_namespace()
-    scheduler.tree_cache.storage_existence_cache.clear()  # Or it would not save those pages again.
-    return ClearHiCacheReqOutput(success=is_done)
+    _clears.append((request, _clearing.submit(backend.clear_namespace)))
+    return None
+
+
+def _answer_clears(scheduler: Any) -> None:
+    """Only once every rank's has ended, or one could delete what is saved after the answer."""
+    while _clears and not _is_true_of_any_rank(not _clears[0][1].done()):
+        from sglang.srt.managers.io_struct import ClearHiCacheReqOutput
+
+        request, clear = _clears.popleft()
+        scheduler.tree_cache.storage_existence_cache.clear()  # Or it would not save them again.
+        scheduler.send_control_output(ClearHiCacheReqOutput(success=clear.result()), request)
 
 
 def _flush(flush: Callable[..., bool], *args: Any, **kwargs: Any) -> bool:

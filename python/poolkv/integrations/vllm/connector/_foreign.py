@@ -2,6 +2,8 @@
 
 Nothing says which weights computed such pages, or even that they arrived. They also stay in vLLM's
 own cache, where later requests find them. So each page is marked as vLLM hands it out.
+
+The same goes for pages that a draft has left unwritten.
 """
 
 from __future__ import annotations
@@ -34,7 +36,10 @@ class ForeignPages:
             return False
         if not self._has_warned:
             self._has_warned = True
-            _log.warning("poolkv saves nothing of requests that use pages from another connector")
+            _log.warning(
+                "poolkv saves nothing of requests that use pages from another connector, or from a "
+                "step that was too long for the draft"
+            )
         return True
 
     def include(self, page: Any) -> bool:
@@ -44,6 +49,15 @@ class ForeignPages:
         if self._loads.pop(request.request_id, None) == tokens:
             self._users.remove(request.request_id)
             self._pages.difference_update(*self._tables.get_block_ids(request.request_id))
+
+    def add_coming_step_of(self, request: Any) -> None:
+        self._users.add(request.request_id)
+        settled = request.num_computed_tokens - request.num_output_placeholders
+        tables = self._tables.get_block_ids(request.request_id)
+        managers = self._tables.coordinator.single_type_managers
+        for table, manager in zip(tables, managers, strict=True):
+            self._pages.update(table[max(0, settled) // manager.block_size :])
+        self._pages.discard(self._tables.block_pool.null_block.block_id)
 
     def forget(self, request_id: str) -> None:
         self._users.discard(request_id)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from poolkv.integrations.vllm.connector._chunks import Chunking
+from poolkv.integrations.vllm.connector._drafts import longest_drafted
 from poolkv.integrations.vllm.connector._foreign import ForeignPages
 from poolkv.integrations.vllm.connector._lookups import Found
 from poolkv.integrations.vllm.connector._messages import Value
@@ -36,6 +37,8 @@ class SavePlanner:
         is_forbidden: Callable[[], bool],
     ) -> None:
         self._tables = watcher.scheduler.kv_cache_manager
+        self._scheduler = watcher.scheduler
+        self._longest_drafted = longest_drafted(watcher.config)
         self._chunking = chunking
         self._saves = saves
         self._foreign = foreign
@@ -48,6 +51,8 @@ class SavePlanner:
     def begin(self, request: Any, prefix: bytes, in_pool: Found, is_awaited: bool) -> None:
         saving = _Saving(request, prefix, in_pool, in_pool.saved, [] if is_awaited else None)
         self._requests[request.request_id] = saving
+        if self._saving(request.request_id):
+            self._consider_own_hit(saving)
 
     def awaited_by(self, request_id: str) -> list[bytes] | None:
         saving = self._requests.get(request_id)
@@ -67,6 +72,7 @@ class SavePlanner:
         return not self._snapshots.is_empty()
 
     def on_step(self, step: Any) -> None:
+        self._leave_out_if_undrafted(step.num_scheduled_tokens)
         for request_id, tokens in step.num_scheduled_tokens.items():
             if saving := self._saving(request_id):
                 self._save_chunks(saving, saving.request.num_computed_tokens + tokens)
@@ -84,6 +90,25 @@ class SavePlanner:
                 for index in range(request.num_prompt_tokens // size, len(table)):
                     if not (page := table[index]).is_null:
                         self._consider(saving, group, page.block_id, (index + 1) * size)
+
+    def _leave_out_if_undrafted(self, scheduled_tokens: dict[str, int]) -> None:
+        if self._longest_drafted == math.inf:
+            return
+        requests = [self._scheduler.requests[each] for each in scheduled_tokens]
+        ends = (each.num_computed_tokens + scheduled_tokens[each.request_id] for each in requests)
+        if max(ends, default=0) > self._longest_drafted:
+            for request in requests:
+                self._foreign.add_coming_step_of(request)
+
+    def _consider_own_hit(self, saving: _Saving) -> None:
+        """vLLM offers a state only as it computes it, and the pool may have lost it since."""
+        tokens = saving.request.num_computed_tokens
+        if tokens <= saving.in_pool.saved * self._chunking.tokens:
+            return
+        for group in self._chunking.snapshots:
+            table = self._tables.get_blocks(saving.request.request_id).blocks[group]
+            page = table[(tokens - 1) // self._chunking.groups[group].page_tokens]
+            self._consider(saving, group, page.block_id, tokens)
 
     def _saving(self, request_id: str) -> _Saving | None:
         """Of a request whose pages may be saved now."""

@@ -72,6 +72,7 @@ class SchedulerSide:
         self._lookups = Lookups(cache, settings.threads)
         self._requests: dict[str, _Progress] = {}
         self._orders = Orders()
+        self._to_compute_whole: list[Any] = []
         self._events: PoolEvents | None = None
 
     def bind(self, kv_cache_manager: Any) -> None:
@@ -127,6 +128,9 @@ class SchedulerSide:
         if found is None:
             return None if needs_answer else 0
         self._end_wait(progress, "lookup")
+        if self._waits_for_saves(request) and not self._can_save_end(request, found, local_tokens):
+            self._to_compute_whole.append(request)
+            return None
         self._mark_junction(request, found, local_tokens)
         if not self._config.kv_transfer_config.is_kv_consumer or self._recall.forbids_transfers():
             return 0
@@ -171,6 +175,9 @@ class SchedulerSide:
                 self._begin_saving(request_id)
             self._planner.on_step(step)
         self._admission.end_step(lambda each: each not in scheduled_tokens and self._has_load(each))
+        # Only now, or vLLM would ignore our "not yet", and go on from the hit that it had found.
+        while self._to_compute_whole:
+            _forgo_hits(self._to_compute_whole.pop())
         orders, self._orders = self._orders, Orders()
         orders.keeps_partial_loads = [each.rule for each in self._chunking.groups] == [Everything()]
         orders.seconds_to_spare = self._time_to_spare()
@@ -278,6 +285,19 @@ class SchedulerSide:
             tokens = min(tokens, request.num_prompt_tokens)
         return max(0, tokens) // self._chunking.tokens
 
+    def _can_save_end(self, request: Any, found: Found, local_tokens: int) -> bool:
+        """A hit in vLLM's own cache has only the last window, and a decoder loads whole chunks."""
+        chunking = self._chunking
+        end = chunking.hashed_chunks(request)
+        if found.saved >= end or not self._config.kv_transfer_config.is_kv_producer:
+            return True
+        for index, group in enumerate(chunking.groups):
+            first = group.rule.first_token(end * chunking.tokens) // chunking.tokens
+            lacking = chunking.page_indices(index, min(max(first, found.saved), end - 1))
+            if lacking and lacking[0] < group.rule.first_token(local_tokens) // group.page_tokens:
+                return False
+        return True
+
     def _mark_junction(self, request: Any, found: Found, local_tokens: int) -> None:
         """vLLM keeps a state only at a prompt's end, and where it has seen two prompts part.
 
@@ -359,3 +379,8 @@ class SchedulerSide:
         if found.is_cut_short:
             return Outcome.NO_ANSWER
         return Outcome.NO_WINDOW_OR_STATE if found.shared > own else Outcome.NOT_SAVED
+
+
+def _forgo_hits(request: Any) -> None:
+    request.skip_reading_prefix_cache = True  # In vLLM 0.32.
+    request.prefix_cache_hit_limit = 0  # In 0.36.

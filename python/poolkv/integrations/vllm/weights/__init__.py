@@ -22,7 +22,7 @@ def register() -> None:
     from poolkv.integrations._digest import watch_packing
     from poolkv.integrations.vllm.weights.facts import note_choices, server_facts
     from poolkv.integrations.vllm.weights.hashes import mend_hashes
-    from poolkv.integrations.vllm.weights.inputs import name_inputs
+    from poolkv.integrations.vllm.weights.inputs import InputNames
     from poolkv.integrations.vllm.weights.planned import PlannedPages
     from poolkv.integrations.vllm.weights.refusals import (
         refuse_half_copied_pages,
@@ -65,12 +65,13 @@ def register() -> None:
             watcher = watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id)
             watcher.attach(scheduler)
             scheduler.poolkv_watcher = watcher
+            scheduler.poolkv_input_names = InputNames(scheduler.vllm_config)
 
     @functools.wraps(receive)
     def announce_request(core: Any, *args: Any, **kwargs: Any) -> Any:
         request, wave = receive(core, *args, **kwargs)
-        if hasattr(core.scheduler, "poolkv_watcher"):
-            name_inputs(request)
+        if input_names := getattr(core.scheduler, "poolkv_input_names", None):
+            input_names.give_to(request)
         if on_arrival := getattr(core.scheduler, "poolkv_on_arrival", None):
             on_arrival(request)
         return request, wave
@@ -132,12 +133,29 @@ def register() -> None:
     Executor.__init__ = watch_executor
     Scheduler.__init__ = watch_scheduler
     EngineCore.preprocess_add_request = announce_request
+    EngineCore.step = _reporting_failure(EngineCore.step)
+    EngineCore.step_with_batch_queue = _reporting_failure(EngineCore.step_with_batch_queue)
     EngineCore.post_step = after_step
     EngineCore.reset_prefix_cache = reset_between_transfers
     EngineCore._reset_caches = reset_all_but_the_pool
     DPEngineCoreProc._has_global_unfinished_reqs = after_step_of_all_engines
     WorkerWrapperBase.load_model = load_model
     WorkerWrapperBase.compile_or_warm_up_model = warm_up
+
+
+def _reporting_failure(step: Any) -> Any:
+    """Its caller may go on, and the next step would hit the pages that this one left unwritten."""
+
+    @functools.wraps(step)
+    def step_or_report(core: Any, *args: Any, **kwargs: Any) -> Any:
+        try:
+            return step(core, *args, **kwargs)
+        except (Exception, KeyboardInterrupt):
+            if watcher := getattr(core.scheduler, "poolkv_watcher", None):
+                watcher.on_failed_step()
+            raise
+
+    return step_or_report
 
 
 def _take_first_step(worker: Any) -> None:

@@ -23,16 +23,40 @@ from poolkv.integrations.vllm.weights.hashes import keeps_hashes_to_itself
 # These propose tokens without a model, and so keep no attention state of their own.
 STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
 
-# A key covers every field of these configurations but for those listed, so that a field which a
-# later vLLM adds costs hits until it is listed, and never gives a wrong block.
-_CONFIGS = (
-    "model_config",
-    "cache_config",
-    "attention_config",
-    "mamba_config",
-    "kernel_config",
-    "lora_config",
-    "additional_config",
+# A key covers every part of vLLM's configuration, and every field of each, but for those listed. So
+# one that nobody has judged costs hits, and never gives a wrong block.
+PARTS_NOT_IN_KEYS = (
+    # Where a step runs, and when. `server_facts` takes the few of their fields that matter.
+    "compilation_config",
+    "optimization_level",
+    "parallel_config",
+    "performance_mode",
+    "scheduler_config",
+    # What they bring about is in the key: the device, the weights, and a draft that keeps pages.
+    "device_config",
+    "load_config",
+    "offload_config",
+    "quant_config",
+    "speculative_config",
+    "weight_transfer_config",
+    # They choose tokens, or add to an answer.
+    "aux_output_config",
+    "reasoning_config",
+    "structured_outputs_config",
+    "watermark_config",
+    # How pages and encoded images move.
+    "ec_manager_config",
+    "ec_transfer_config",
+    "kv_transfer_config",
+    # How the server is watched.
+    "ec_events_config",
+    "instance_id",
+    "kv_events_config",
+    "logging_config",
+    "observability_config",
+    "profiler_config",
+    "shutdown_timeout",
+    "watchdog_config",
 )
 _NOT_IN_KEYS = frozenset(
     {
@@ -109,15 +133,24 @@ _HUB_SOURCE = ("_commit_hash", "_name_or_path")
 _VARIABLES_NOT_IN_KEYS = re.compile(
     r"_(DIR|HOME|HOST|HOSTNAME|IPS?|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
     r"|^VLLM_(BUILD|DP|EC|NIXL|P2P|PROCESS_NAME|RAY)_|MOONCAKE_|_NIC_|_OMP_THREADS_|^RAY_"
+    r"|_SERVICE_PORT_|_PORT_\d"  # Kubernetes sets these for each service, whatever it is called.
     r"|_(API|ACCESS)_KEY|_SECRET|_PASSWORD"
     r"|^VLLM_(CONFIGURE_LOGGING|DISABLE_LOG_LOGO|IMAGE_TAG|LOG_\w+|USAGE_SOURCE)$"
     r"|^VLLM_(ALLOW_RUNTIME_LORA_UPDATING|ENABLE_COHERE_API|ENABLE_RESPONSES_API_STORE)$"
     r"|^VLLM_MAX_(COMPLETION_PROMPTS|N_SEQUENCES|STOP_STRINGS|STOP_TOKEN_IDS)$"
 )
 
+# Its kernels and models read these directly, so that its list lacks them.
+UNLISTED_VARIABLES = re.compile(
+    r"(AITER|FA|FLA|FLASH_ATTENTION|FMHA|INKLING|LAMPORT|MINIMAX|MM_SPARSE|MONO|MSA|XHS|ZAYA)_"
+    r"|VLLM_(FP8_MOE|K3|KIMI|MINIMAX|ML4)_"
+    r"|(COMPILE_ONLY|FORCE_NUM_KV_SPLITS|USE_DEFAULT_FLA_NORM|USE_FLAGOS|XPU_USE_TRITON_KERNEL)$"
+)
+
 
 def server_facts(config: Any) -> dict[str, object]:
-    facts: dict[str, Any] = {name: plain(getattr(config, name)) for name in _CONFIGS}
+    parts = {field.name for field in dataclasses.fields(config)}.difference(PARTS_NOT_IN_KEYS)
+    facts: dict[str, Any] = {name: plain(getattr(config, name)) for name in parts}
     if config.model_config.architecture in BLIND_TO_LENGTH:
         del facts["model_config"]["max_model_len"]
     if not config.model_config.multimodal_config:
@@ -128,6 +161,10 @@ def server_facts(config: Any) -> dict[str, object]:
     facts["vllm"] = vllm.__version__
     facts["poolkv_key_epoch"] = KEY_EPOCH
     facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
+    facts["worker"] = plain(config.parallel_config.worker_cls)
+    facts["scheduler"] = plain(config.scheduler_config.scheduler_cls)
+    facts["passes"] = plain(config.compilation_config.inductor_passes)
+    facts["generation"] = _generation_facts(config.model_config)
     facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
@@ -136,6 +173,13 @@ def server_facts(config: Any) -> dict[str, object]:
         facts["draft"] = plain(speculation)
         facts["lookahead"] = config.num_prefill_lookahead_tokens
     return facts
+
+
+def _generation_facts(model: Any) -> object:
+    """A model may keep settings of its layers among those of the sampler, as Llama 4 does."""
+    given = model.try_get_generation_config() | model.override_generation_config
+    of_sampler = vars(transformers.GenerationConfig())
+    return plain({name: each for name, each in given.items() if name not in of_sampler})
 
 
 def _file_facts(config: Any) -> list[str]:
@@ -184,9 +228,11 @@ def worker_facts(worker: Any) -> object:
         for name, layer in config.compilation_config.static_forward_context.items()
         if hasattr(layer, "get_attn_backend")
     }
+    listed = vllm.envs.compile_factors()
     variables = {
-        name: os.environ[name]
-        for name in vllm.envs.compile_factors().keys() & os.environ.keys()
+        name: each
+        for name, each in os.environ.items()
+        if name in listed or UNLISTED_VARIABLES.match(name)
         if not _VARIABLES_NOT_IN_KEYS.search(name)
     }
     return {

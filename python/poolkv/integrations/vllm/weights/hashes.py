@@ -1,6 +1,7 @@
 """Mends the hashes that vLLM would give to pages of which they are not true.
 
-It takes a row of embeddings for token 0, and names it by its bytes, whatever their type.
+It takes a row of embeddings for token 0, and names it by its bytes, whatever their type. It leaves
+out the arguments that a caller may pass to a model.
 
 And the pages of some requests have no true hash at all. No other request may find these, or they
 would be saved with it.
@@ -8,6 +9,7 @@ would be saved with it.
 
 from __future__ import annotations
 
+import json
 import uuid
 from itertools import pairwise
 from typing import Any
@@ -15,6 +17,14 @@ from typing import Any
 from vllm.v1.core import kv_cache_utils
 
 from poolkv.integrations._cache import fingerprint
+
+# Any other of a request's `extra_args` is in its hashes, since a model may compute from it.
+_HARMLESS_ARGUMENTS = (
+    "ec_transfer_params",
+    "kv_cache_report_mode",
+    "kv_transfer_params",
+    "session_id",
+)
 
 _vllms_seed_of = kv_cache_utils.resolve_none_hash_seed
 
@@ -34,8 +44,8 @@ def mend_hashes(scheduler: Any) -> None:
         if has_unnameable_pages(request):
             request.cache_salt = uuid.uuid4().hex
             rehash(request)
-        elif request.prompt_embeds is not None:
-            request.cache_salt = fingerprint([request.cache_salt, _use_of_embeddings(request)])
+        elif any(unhashed := [_use_of_embeddings(request), _free_arguments(request)]):
+            request.cache_salt = fingerprint([request.cache_salt, unhashed])
             rehash(request)
         add_request(request)
 
@@ -80,6 +90,18 @@ def _has_overlapping_inputs(request: Any) -> bool:
 
 def _use_of_embeddings(request: Any) -> object:
     """Their type, and the positions at which they replace tokens, unless they replace all."""
+    if request.prompt_embeds is None:
+        return None
     mask = request.prompt_is_token_ids
     positions = mask and [position for position, is_token in enumerate(mask) if not is_token]
     return [str(request.prompt_embeds.dtype), positions]
+
+
+def _free_arguments(request: Any) -> str | None:
+    sampling = request.sampling_params
+    given = (sampling.extra_args if sampling else request.pooling_params.extra_kwargs) or {}
+    free = {name: each for name, each in given.items() if name not in _HARMLESS_ARGUMENTS}
+    try:
+        return json.dumps(free, sort_keys=True) if free else None
+    except (TypeError, ValueError, RecursionError):  # Such as a tensor, whose text is abridged.
+        return uuid.uuid4().hex

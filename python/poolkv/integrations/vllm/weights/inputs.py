@@ -12,25 +12,50 @@ from dataclasses import replace
 from typing import Any
 
 import torch
+import vllm
+from vllm.distributed.ec_transfer.ec_connector.utils import PlaceholderMetadataResolver
 
 from poolkv.integrations.vllm.weights.hashes import rehash
 
 
-def name_inputs(request: Any) -> None:
-    """Before the scheduler has the request, so that the encoder's cache goes by these names too."""
-    if inputs := request.mm_features:
-        request.mm_features = [replace(each, identifier=_name_of(each)) for each in inputs]
-        rehash(request)
+class InputNames:
+    def __init__(self, config: Any) -> None:
+        self._layout_fields = PlaceholderMetadataResolver(config.model_config).fields_for
+        # With a connector, vLLM takes inputs that are not shown from any client. Unless another
+        # connector brings their pages, 0.36 fails the request, and 0.32 ends in its encoder.
+        is_alone = config.kv_transfer_config.kv_connector != "MultiConnector"
+        self._needs_all_shown = is_alone and vllm.__version_tuple__ < (0, 36)
 
+    def give_to(self, request: Any) -> None:
+        """Before the scheduler has it, so that the encoder's cache goes by these names too."""
+        if inputs := request.mm_features:
+            request.mm_features = [replace(each, identifier=self._name_of(each)) for each in inputs]
+            rehash(request)
 
-def _name_of(feature: Any) -> str:
-    item = feature.data
-    if item is None:  # Nothing can be encoded from it, and it must not pass for one that was.
-        return f"absent:{feature.identifier}"
-    # vLLM's cache gives each later turn of a chat the same object.
-    if not hasattr(item, "poolkv_digest"):
-        item.poolkv_digest = _digest(sorted(item.get_data().items()))
-    return _digest([feature.modality, item.poolkv_digest, feature.mm_position.is_embed])
+    def _name_of(self, feature: Any) -> str:
+        item = feature.data
+        is_shown = self._is_shown(feature)
+        if self._needs_all_shown and not is_shown:
+            raise ValueError(
+                f"poolkv finds no pages by a uuid alone: send the {feature.modality} itself"
+            )
+        if item is None:  # It must not pass for one that was shown.
+            return f"absent:{feature.identifier}"
+        # vLLM's cache gives each later turn of a chat the same object.
+        if not hasattr(item, "poolkv_digest"):
+            item.poolkv_digest = _digest(sorted(item.get_data().items()))
+        name = _digest([feature.modality, item.poolkv_digest, feature.mm_position.is_embed])
+        # vLLM's renderer counts whatever stays on the CPU as layout, too.
+        if is_shown and not all(each.field.keep_on_cpu for each in item.values()):
+            return name
+        return f"layout:{name}:{feature.identifier}"
+
+    def _is_shown(self, feature: Any) -> bool:
+        """A decoder may be told only how many tokens an image takes, and where they lie."""
+        if not feature.data or getattr(feature, "is_metadata_only", False):
+            return False
+        given = {name for name, each in feature.data.items() if each.data is not None}
+        return not given <= self._layout_fields(feature.modality)
 
 
 def _digest(value: object) -> str:

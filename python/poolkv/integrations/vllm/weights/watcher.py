@@ -16,6 +16,11 @@ from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations.differences import LOG_MARK
+from poolkv.integrations.vllm.weights.after_calls import (
+    drop_unread_answers,
+    forget_unused_inputs,
+    inputs_in_workers,
+)
 from poolkv.integrations.vllm.weights.check import Check, Reading
 from poolkv.integrations.vllm.weights.facts import page_facts, server_facts, worker_facts
 from poolkv.integrations.vllm.weights.quarantine import Quarantine
@@ -83,6 +88,7 @@ class Watcher:
         self.before_step: Callable[[], None] = lambda: None
         self.before_reset: Callable[[bool], None] = lambda preempts_all: None
         self.call_workers = executor.collective_rpc
+        self._executor = executor
         self._engines = engines_behind_a_block(self.config)
         self._agreed: tuple[str | None, str | None] | None = None  # Its own name, and theirs.
         self._agreed_experts: frozenset[str] = frozenset()  # Those balanced over all engines.
@@ -143,6 +149,11 @@ class Watcher:
             self.quarantine.release(self._joint_check.last_step)
             self._joint_check = None
 
+    def on_failed_step(self) -> None:
+        _log.error("a step has failed: poolkv drops all that may have come from it")
+        self._rename(None)
+        self._is_suspect = True
+
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
         if method not in _READ_ONLY_CALLS:
             self._expect_a_change()
@@ -152,7 +163,12 @@ class Watcher:
         elif self._agreed and method == "execute_dummy_batch":
             self._poll_check()
             self._check_if_due()  # Its experts are about to compute for the other engines.
-        return self.call_workers(method, *args, **kwargs)
+        try:
+            return self.call_workers(method, *args, **kwargs)
+        except RuntimeError as error:
+            if method not in _READ_ONLY_CALLS:  # After a failed step, other ranks may never answer.
+                drop_unread_answers(self._executor, error)
+            raise
 
     def _on_pause(self, state: PauseState) -> None:
         self._pause(state)
@@ -186,10 +202,8 @@ class Watcher:
     def _on_output(self, plan: Any, *args: Any, **kwargs: Any) -> Any:
         # A caller in the engine's process may go on after a step has raised, or was interrupted.
         while self._under_way.popleft() is not plan:
-            _log.error("a step has failed: poolkv drops all that may have come from it")
             self.failed_steps |= {self.quarantine.steps_planned - len(self._under_way)}
-            self._rename(None)
-            self._is_suspect = True
+            self.on_failed_step()
         self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)
         if plan.total_num_scheduled_tokens:
             self._computed_at = time.monotonic()
@@ -245,6 +259,8 @@ class Watcher:
 
     def _conclude(self, last_step: int, readings: list[Reading]) -> None:
         self._check = None
+        if self._is_suspect:
+            forget_unused_inputs(self.scheduler.encoder_cache_manager)
         ranks, writes = [each.digests for each in readings], [each.writes for each in readings]
         was_written, self._writes = writes != self._writes and not self._is_suspect, writes
         name = None if None in ranks else fingerprint([self._facts, ranks])
@@ -272,7 +288,7 @@ class Watcher:
     def _rename(self, name: str | None) -> None:
         _log.info("poolkv names these weights %s", name)
         self.quarantine.discard()
-        self.stale_inputs = set(self.scheduler.encoder_cache_manager.cached)
+        self.stale_inputs = inputs_in_workers(self.scheduler.encoder_cache_manager)
         self.is_mixed |= self._has_run
         self.name = name
         self.after_check()
@@ -282,7 +298,7 @@ class Watcher:
             self.quarantine.release(last_step)
         if self._is_suspect:
             if not self._has_run:
-                self.stale_inputs &= self.scheduler.encoder_cache_manager.cached.keys()
+                self.stale_inputs &= inputs_in_workers(self.scheduler.encoder_cache_manager)
             self.after_check()
 
     def _name_with_other_engines(

@@ -1,0 +1,16 @@
+# Bug K12: whatever nobody had thought of was left out of the keys
+
+**Found by** a reader of the documents, and a tester of the connectors.
+
+**How it showed.** Servers shared blocks though they differed in a request's `extra_args`, Llama 4's `attn_temperature_tuning`, the workers' class, or a variable that only a kernel reads, such as `SGLANG_USE_FIA_NZ`.
+
+**The cause.** Keys covered a list of the configuration's parts, and only the variables that an engine lists.
+
+**The fix.** Keys cover every part and free argument but for those judged harmless, and the variables that layers read. Tests fail on a name that is neither in the keys nor in tests/integrations/harmless. Only the versions that the tests run are accepted.
+SGLang's second transfer for one pool also no longer hides the failure of its first.
+
+**What stays.** No key sees code that is patched outside the layers' files, or a write to a quantized kernel's own copy of the weights. Models that are unsafe are still refused by what we know of them.
+
+**The cost.** Requests with different `extra_args` share no page, even in vLLM's own cache.
+
+**The tests.** test_judged.py, test_vllm_differences.py, `test_an_argument_that_a_model_may_read_is_in_the_hashes` and `test_a_variable_that_only_a_layer_reads_is_in_the_name`.
