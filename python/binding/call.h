@@ -24,6 +24,7 @@ class Call {
   // Only once the call can no longer touch them.
   void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
 
+  bool has_buffers() const { return !loans_.empty(); }
   bool is_settled() const { return result_.is_valid(); }
 
   nb::object result() const {

@@ -112,7 +112,16 @@ class PyQueue final : public Calls {
     const Ticket ticket =
         queue().post(timeout, [raw = call.get()](Timeout left) { raw->run(left); });
     running_.emplace(ticket, call);
-    return nb::cast(PyPending{nb::find(this), ticket, std::move(call)});
+    nb::object pending = nb::cast(PyPending{nb::find(this), ticket, call});
+    if (call->has_buffers()) {
+      try {
+        asyncio_support().attr("on_lent")(pending);
+      } catch (const nb::python_error&) {  // From a signal's handler. The caller gets no Pending.
+        interrupt(ticket, *call);
+        throw;
+      }
+    }
+    return pending;
   }
 
   client::ForkGuard fork_guard_;

@@ -13,6 +13,7 @@ from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
+from poolkv import _unawaited
 from poolkv._core import Pending, Queue, Stream, View
 from poolkv.errors import InvalidArgument
 
@@ -93,6 +94,7 @@ def _watcher_of(queue: Queue) -> _Watcher:
 
 
 def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
+    _unawaited.on_awaited(pending)
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
     watcher.watch(pending).append(waiter)
@@ -106,6 +108,11 @@ def abandon(pending: Pending[Any]) -> None:
         # do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
             _watcher_of(pending.queue).watch(pending)
+
+
+def on_lent(pending: Pending[Any]) -> None:
+    """A call with buffers has been made."""
+    _unawaited.on_made(pending, abandon)
 
 
 async def wait(pending: Pending[T]) -> T:

@@ -36,6 +36,29 @@ async def before_its_task_starts(pending):
     await task
 
 
+async def before_a_helpers_task_starts(pending):
+    await before_its_task_starts(awaiting(pending))
+
+
+async def before_a_closures_task_starts(pending):
+    calls = {"all": [pending]}
+
+    async def helper():
+        await asyncio.gather(*calls["all"])
+
+    await before_its_task_starts(helper())
+
+
+async def before_a_helper_gets_to_it(pending):
+    async def helper(call):
+        await asyncio.Event().wait()
+        await call
+
+    task = asyncio.create_task(helper(pending))
+    asyncio.get_running_loop().call_later(0.01, task.cancel)
+    await task
+
+
 async def once_it_waits(pending):
     asyncio.get_running_loop().call_soon(asyncio.current_task().cancel)
     await pending
@@ -112,6 +135,42 @@ def test_a_cancelled_call_leaves_its_buffers_alone(cluster, store, elsewhere, ch
         asyncio.run(cancel_and_reuse(queue))
     assert buffers == [b"reused"] * 2
     assert read(elsewhere, chain[1]) is None
+
+
+@pytest.mark.parametrize(
+    "cancel",
+    [before_a_helpers_task_starts, before_a_closures_task_starts, before_a_helper_gets_to_it],
+)
+def test_a_call_is_cancelled_with_a_task_that_never_awaited_it(cluster, store, key, cancel):
+    async def cancel_and_reuse(queue):
+        buffer = bytearray(b"given")
+        with cluster.owners[0].paused():
+            unrelated = queue.put(f"{key} too", bytearray(b"kept"), timeout=None)
+            pending = queue.put(key, buffer, timeout=None)
+            with suppress(asyncio.CancelledError):
+                await cancel(pending)
+            buffer[:] = b"later"
+        await unrelated
+        with suppress(poolkv.Refused):
+            await pending
+
+    with store.queue() as queue:
+        asyncio.run(cancel_and_reuse(queue))
+    assert read(store, key) is None
+
+
+def test_a_call_that_another_task_awaits_outlives_a_cancelled_one(cluster, store, key):
+    async def cancel_one(queue):
+        with cluster.owners[0].paused():
+            pending = queue.put(key, bytearray(b"given"), timeout=None)
+            other = asyncio.create_task(awaiting(pending))
+            with suppress(asyncio.CancelledError):
+                await before_a_helper_gets_to_it(pending)
+        await other
+
+    with store.queue() as queue:
+        asyncio.run(cancel_one(queue))
+    assert read(store, key) == b"given"
 
 
 def test_a_put_that_is_cancelled_while_it_copies_saves_all_or_nothing(store, key):
