@@ -1,5 +1,9 @@
 # `make package` makes a Debian package of the programs, the C++ client and these files.
-install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT deploy)
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT deploy PATTERN "*.conf" EXCLUDE)
+foreach(ending reboot poweroff)
+  install(FILES systemd/wait-for-poolkv.conf DESTINATION lib/systemd/system/${ending}.target.d
+          COMPONENT deploy)
+endforeach()
 install(DIRECTORY grafana prometheus DESTINATION share/poolkv COMPONENT deploy
         PATTERN "*_test.yml" EXCLUDE)
 install(DIRECTORY ../docs/ DESTINATION share/doc/poolkv COMPONENT deploy)
