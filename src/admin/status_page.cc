@@ -1,6 +1,7 @@
 #include "admin/status_page.h"
 
 #include "admin/json.h"
+#include "base/thread.h"
 
 namespace poolkv::admin {
 namespace {
@@ -32,7 +33,13 @@ service::HttpResponse StatusPage::current_status() {
   };
   adopt_next(0s);
   if (!next_.valid() && Clock::now() > latest_.taken + kFreshFor) {
-    next_ = std::async(std::launch::async, [this] { return take_snapshot(); });
+    std::packaged_task<Snapshot()> task([this] { return take_snapshot(); });
+    next_ = task.get_future();
+    asker_ = try_thread(std::move(task));
+    if (!asker_.joinable()) {
+      next_ = {};
+      return {503, "This master cannot start a thread. Raise its limit on tasks.\n"};
+    }
     adopt_next(kLongestHoldUp);
   }
   if (Clock::now() > latest_.taken + kUsableFor) {

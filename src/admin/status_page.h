@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <thread>
 
 #include "admin/status.h"
 #include "service/http_server.h"
@@ -27,6 +28,7 @@ class StatusPage {
   const Access access_;
   Snapshot latest_;
   std::future<Snapshot> next_;
+  std::jthread asker_;
 };
 
 }  // namespace poolkv::admin

@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/thread.h"
 #include "pool/available_memory.h"
 #include "pool/backing.h"
 #include "pool/overhead.h"
@@ -90,7 +91,7 @@ Result<> back_in_parallel(Segments& all, bool collapse) {
   };
   std::vector<std::jthread> helpers;
   while (helpers.size() + 1 < std::min<uint64_t>(steps, std::thread::hardware_concurrency())) {
-    helpers.emplace_back(work);
+    helpers.push_back(try_thread(work));
   }
   work();
   helpers.clear();

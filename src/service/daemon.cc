@@ -1,6 +1,5 @@
 #include "service/daemon.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
@@ -14,6 +13,7 @@
 #include "base/names.h"
 #include "net/io/socket.h"
 #include "service/config_file.h"
+#include "service/log_sink.h"
 
 namespace poolkv::service {
 namespace {
@@ -38,10 +38,30 @@ Result<> start_logging(const DaemonOptions& options) {
   if (level == spdlog::level::off && options.log_level != "off") {
     return invalid("--log-level must be debug, info, warning, error or off");
   }
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(options.name, make_log_sink()));
+  std::atexit([] { spdlog::default_logger()->flush(); });
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(level);
   return {};
+}
+
+// That is how the standard library tells of a thread that cannot be started, which is no bug. Once
+// a daemon runs, it starts threads only by `try_thread`.
+void exit_at_system_errors() {
+  static const std::terminate_handler usual = std::set_terminate([] {
+    try {
+      if (const std::exception_ptr thrown = std::current_exception()) {
+        std::rethrow_exception(thrown);
+      }
+    } catch (const std::system_error& error) {
+      const bool is_limit = error.code() == std::errc::resource_unavailable_try_again;
+      const char* advice = is_limit ? "; raise the limit on tasks" : "";
+      _exit(complain({ErrorCode::kSystem, std::string(error.what()) + advice}));
+    } catch (...) {
+      usual();
+    }
+    usual();
+  });
 }
 
 Result<> open_port(const char* flag, const std::string& text, bool may_leave_loopback, Fd& socket) {
@@ -158,6 +178,7 @@ Result<> prepare_process(const DaemonOptions& options) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_descriptors();
+  exit_at_system_errors();
   if (auto done = check_name("name", options.name); !done) {
     return done.error();
   }
@@ -169,6 +190,11 @@ Result<> prepare_process(const DaemonOptions& options) {
                                format_duration(options.spin), format_duration(kLongestSpin)));
   }
   return start_logging(options);
+}
+
+void exit_at_once(int status) {
+  spdlog::default_logger()->flush();
+  _exit(status);
 }
 
 Result<Endpoints> start_daemon(const DaemonOptions& options) {

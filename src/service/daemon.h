@@ -63,6 +63,9 @@ Result<> prepare_process(const DaemonOptions& options);
 // credentials.
 Result<Endpoints> start_daemon(const DaemonOptions& options);
 
+// Flushes the log, and joins no thread.
+[[noreturn]] void exit_at_once(int status);
+
 // Runs a task on the loop at each of these, including one that came since they were blocked.
 class StopSignals {
  public:

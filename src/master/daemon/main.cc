@@ -49,14 +49,14 @@ void log_disk_trouble(const Error& error) {
   } else {
     spdlog::error("fenced: a later process runs on a copy of {}, so this one ends", data_dir);
   }
-  _exit(service::kExitFenced);
+  service::exit_at_once(service::kExitFenced);
 }
 
 void end_if_misconfigured(const Options& options, const protocol::Settings* of_fleet) {
   if (const Result<> checked =
           of_fleet != nullptr ? check_settings(options, *of_fleet) : Result<>();
       !checked) {
-    _exit(service::complain(checked.error()));
+    service::exit_at_once(service::complain(checked.error()));
   }
 }
 
@@ -83,7 +83,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
   server.poll();
   spdlog::info("stopped");
   // Nothing depends on a tidy end, and a stalled disk's threads could never be joined.
-  _exit(0);
+  service::exit_at_once(0);
 }
 
 Result<> run(const Options& options) {

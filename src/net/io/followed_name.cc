@@ -1,6 +1,6 @@
 #include "net/io/followed_name.h"
 
-#include <thread>
+#include "base/thread.h"
 
 namespace poolkv::net {
 
@@ -29,9 +29,12 @@ std::optional<Result<Address>> FollowedName::address(Time now) {
 
 // Not std::async, whose future waits in its destructor: a lookup may take half a minute.
 void FollowedName::start_lookup() {
-  std::packaged_task<Result<Address>(std::string)> task(resolver_);
-  lookup_ = task.get_future();
-  std::thread(std::move(task), name_).detach();
+  std::packaged_task<Result<Address>()> task(std::bind_front(resolver_, name_));
+  std::future<Result<Address>> answer = task.get_future();
+  if (std::jthread thread = try_thread(std::move(task)); thread.joinable()) {
+    thread.detach();
+    lookup_ = std::move(answer);
+  }
 }
 
 }  // namespace poolkv::net

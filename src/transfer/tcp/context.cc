@@ -58,6 +58,10 @@ IoThreadPool& Context::threads(Urgency lane) {
   }
 }
 
+bool Context::start_needed_threads() {
+  return small_reads_.start_needed() && large_reads_.start_needed() && background_.start_needed();
+}
+
 void Context::stop_crews() {
   small_reads_.stop();
   large_reads_.stop();

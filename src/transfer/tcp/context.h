@@ -30,6 +30,7 @@ class Context {
 
   // Each urgency has a lane: links of its own, on threads that slower lanes cannot occupy.
   IoThreadPool& threads(Urgency lane);
+  bool start_needed_threads();  // See IoThread::start_if_needed.
   void stop_crews();
 
   Duration backlog() const { return std::max(sending.backlog(), storing.backlog()); }

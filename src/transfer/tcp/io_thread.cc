@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/thread.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -61,10 +62,19 @@ void IoThread::expect_input() {
   }
 }
 
+bool IoThread::start_if_needed() {
+  const std::lock_guard lock(mutex_);
+  if (watched_.empty() && scheduled_.empty()) {
+    return true;
+  }
+  start_locked();
+  return thread_.joinable();
+}
+
 void IoThread::stop() {
   std::unique_lock lock(mutex_);
   stopping_ = true;
-  std::thread thread = std::move(thread_);
+  std::jthread thread = std::move(thread_);
   lock.unlock();
   if (thread.joinable()) {
     eventfd_write(doorbell_.get(), 1);
@@ -74,7 +84,7 @@ void IoThread::stop() {
 
 void IoThread::start_locked() {
   if (!thread_.joinable() && !stopping_) {
-    thread_ = std::thread(&IoThread::work, this);
+    thread_ = try_thread([this] { work(); });
   }
 }
 

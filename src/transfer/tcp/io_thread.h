@@ -48,6 +48,9 @@ class IoThread {
   // Wakes the thread while the bytes are still on their way, and has it poll for them.
   void expect_input();
 
+  // Tries again, if it could not be started for its tasks. False if they must go on waiting.
+  bool start_if_needed();
+
   // Joins the thread. No task runs afterwards.
   void stop();
 
@@ -69,7 +72,7 @@ class IoThread {
   absl::flat_hash_map<int, std::shared_ptr<Task>> watched_;
   std::vector<std::shared_ptr<Task>> scheduled_;
   bool stopping_ = false;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace poolkv::transfer

@@ -28,6 +28,7 @@ class IoThreadPool {
                                      [](const IoThread& each) { return each.busy_links.load(); });
   }
 
+  bool start_needed() { return std::ranges::all_of(threads_, &IoThread::start_if_needed); }
   void stop() { std::ranges::for_each(threads_, &IoThread::stop); }
 
  private:

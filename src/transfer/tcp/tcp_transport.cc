@@ -1,5 +1,7 @@
 #include "transfer/tcp/tcp_transport.h"
 
+#include <spdlog/spdlog.h>
+
 #include <condition_variable>
 
 #include "transfer/tcp/puller.h"
@@ -97,6 +99,13 @@ class Tcp : public TcpTransport {
     }
   }
 
+  void start_needed_threads() {
+    const bool lacked_threads = std::exchange(lacks_threads_, !context_.start_needed_threads());
+    if (lacks_threads_ && !lacked_threads) {
+      spdlog::warn("transfers wait, since no thread can be started; raise the limit on tasks");
+    }
+  }
+
   void keep_time() {
     pthread_setname_np(pthread_self(), "transfer-timer");
     Time next_tick = Time::max();
@@ -107,6 +116,7 @@ class Tcp : public TcpTransport {
       const Time now = Clock::now();
       const Puller::Activity activity = puller_.tick(now, now - std::min(now, next_tick));
       if (now >= next_sweep) {
+        start_needed_threads();
         puller_.sweep(now);
         server_->sweep(now);
         context_.sending.forget_old(now);
@@ -128,6 +138,7 @@ class Tcp : public TcpTransport {
   Puller puller_{context_};
   const std::shared_ptr<Server> server_ = std::make_shared<Server>(context_);
   std::atomic<bool> needs_ticks_ = false;
+  bool lacks_threads_ = false;
 
   std::mutex timer_mutex_;
   std::condition_variable timer_bell_;

@@ -9,6 +9,7 @@ import "C"
 import (
 	"runtime"
 	"runtime/cgo"
+	"sync"
 	"unsafe"
 )
 
@@ -47,6 +48,22 @@ func poolkv_raft_use_few_threads() {
 	runtime.GOMAXPROCS(3)
 	// With a small heap the collector would run many times a second.
 	ballast = make([]byte, 32<<20)
+	stockThreads(5)
+}
+
+// The runtime aborts if it cannot start a thread. It keeps idle ones, so it will need no more.
+func stockThreads(count int) {
+	var locked sync.WaitGroup
+	locked.Add(count)
+	for range count {
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		}()
+	}
+	locked.Wait()
 }
 
 // Never touched, so it takes no memory itself.

@@ -1,0 +1,14 @@
+# Bug 436: a stalled reader of the log hung the daemons
+
+**Found by** a tester of what other stores' users have reported.
+
+**How it showed.** An owner's standard error was a full pipe. At its next line, every put and get on that host failed.
+
+**Cause.** Each thread wrote its own lines, and waited for as long as that took.
+
+**Fix.** One thread writes them, from a queue of 1 MiB. Beyond that, lines are dropped and counted. A caller still waits for its line, so that a crash does not take the last
+ones with it, but for no more than 50 ms in a second, and not at all during a stall. A write that does not block would have missed a file on a frozen disk.
+
+**Tests.** `test_daemons_serve_while_their_log_is_stalled` and `LogSink.*`.
+
+**Cost.** A thread in each daemon. The last words of one that fails are still written directly, so it ends only once they are read.

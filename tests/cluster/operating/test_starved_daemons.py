@@ -1,0 +1,85 @@
+"""Daemons that can start no thread, or whose log nobody reads."""
+
+import os
+import resource
+import shutil
+import subprocess
+import urllib.error
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from harness import BIN, MIB, PATIENCE, payload, put_eventually, read, running, wait_until
+from network import needs_root
+
+
+@pytest.fixture
+def as_user():
+    """Root has no limit on tasks. The capability only lets this user reach root's files."""
+    if os.geteuid() != 0:
+        needs_root("to be another user")
+    user = 3_000_000 + os.getpid()
+    kept = "--inh-caps=+dac_override", "--ambient-caps=+dac_override"
+    return user, ["setpriv", f"--reuid={user}", *kept]
+
+
+def test_running_daemons_outlast_a_want_of_threads(start_cluster, as_user):
+    user, prefix = as_user
+    cluster = start_cluster(masters=1, owners=2, flags=("--no-keepers", "--no-tls", "--shards=4"))
+    (master,) = cluster.masters
+    nodes = [master, *cluster.owners]
+    for node in nodes:
+        node.kill()
+    for path in (cluster.dir, *cluster.dir.rglob("*")):
+        shutil.chown(path, user)
+    for node in nodes:
+        node.restart([*prefix, *node.argv])
+    for owner in cluster.owners:
+        wait_until(owner.is_ready, "it serves")
+    store, value = cluster.connect(0), payload("value", MIB)
+
+    def limit_tasks(count: int) -> None:
+        for node in nodes:
+            limit = ["prlimit", f"--pid={node.pid}", f"--nproc={count}:"]
+            subprocess.run([*prefix, *limit], check=True)
+
+    limit_tasks(1)
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        master.fetch("/status.json")
+    wait_until(
+        lambda: (
+            store.put_many(["key"], [value], timeout=0.5)
+            and any("no thread can be started" in owner.log() for owner in cluster.owners)
+        ),
+        "a transfer wants a thread",
+    )
+    limit_tasks(resource.getrlimit(resource.RLIMIT_NPROC)[0])
+    put_eventually(store, "key", value)
+    assert read(cluster.connect(1), "key") == value
+    assert all(node.is_running() for node in nodes)
+
+
+def test_a_daemon_that_lacks_threads_at_its_start_says_so(as_user, tmp_path):
+    command = [*as_user[1], "prlimit", "--nproc=1", BIN / "poolkv-keeper", f"--socket={tmp_path}/s"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert (done.returncode, "raise the limit on tasks" in done.stderr) == (1, True)
+
+
+def test_daemons_serve_while_their_log_is_stalled(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, flags=("--shards=4",))
+    (master,), (owner,) = cluster.masters, cluster.owners
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    with suppress(BlockingIOError):
+        while True:
+            os.write(writer, b"\n" * 4096)
+    os.set_blocking(writer, True)
+    with ExitStack() as stack:
+        log = stack.enter_context(open(reader, "rb"))
+        stack.callback(os.close, writer)
+        for node in (master, owner):
+            node.kill()
+            stack.enter_context(running(*node.argv, stderr=writer))
+            wait_until(node.is_ready, f"{node.name} serves")
+        put_eventually(cluster.connect(0), "key", b"value")
+        said = bytearray()
+        wait_until(lambda: said.extend(log.read() or b"") or b"joined" in said, "its lines come")
