@@ -153,7 +153,7 @@ int add_master(Flags& flags, const Arguments& arguments) {
   flags.add("NAME", order.name, "the new master's --name").required();
   flags.add("ADDRESS", order.address, "its HOST:PORT").required();
   return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
-    const auto parts = net::split_address(order.address);
+    const auto parts = net::split_typed_address(order.address);
     return parts ? admin::give_order(access, order, kOrderPatience) : parts.error();
   });
 }

@@ -65,7 +65,8 @@ void exit_at_system_errors() {
 }
 
 Result<> open_port(const char* flag, const std::string& text, bool may_leave_loopback, Fd& socket) {
-  const Result<net::Address> address = net::resolve_address(text);
+  const auto parts = net::split_typed_address(text);
+  const Result<net::Address> address = parts ? net::resolve_address(text) : parts.error();
   if (address && !address->is_loopback() && !may_leave_loopback) {
     return invalid(
         fmt::format("{} {} can be reached from other machines, and there are no credentials; give "
@@ -129,7 +130,7 @@ Result<std::vector<NamedAddress>> parse_masters(const std::vector<std::string>& 
     const size_t equals = text.find('=');
     const bool named = equals != std::string::npos;
     parsed.push_back({named ? text.substr(0, equals) : "", named ? text.substr(equals + 1) : text});
-    if (const auto parts = net::split_address(parsed.back().address); !parts) {
+    if (const auto parts = net::split_typed_address(parsed.back().address); !parts) {
       return invalid("--masters: " + parts.error().message);
     }
   }
@@ -177,6 +178,7 @@ Result<> prepare_process(const DaemonOptions& options) {
   reserve_standard_streams();
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);
   allow_many_descriptors();
   exit_at_system_errors();
   if (auto done = check_name("name", options.name); !done) {

@@ -26,7 +26,18 @@ bool is_v4(const Address& address) {
 // The resolver would take 127.0.0.010 for 127.0.0.8, and 10.1.2 for 10.1.0.2.
 bool is_misleading_ip(const std::string& host) {
   in_addr parsed{};
-  return inet_aton(host.c_str(), &parsed) != 0 && inet_pton(AF_INET, host.c_str(), &parsed) != 1;
+  if (inet_aton(host.c_str(), &parsed) == 0) {
+    return false;
+  }
+  std::string unpadded;
+  for (const char next : host) {
+    if (next != '.' && (unpadded == "0" || unpadded.ends_with(".0"))) {
+      unpadded.pop_back();
+    }
+    unpadded += next;
+  }
+  in_addr meant{};
+  return inet_pton(AF_INET, unpadded.c_str(), &meant) != 1 || meant.s_addr != parsed.s_addr;
 }
 
 Result<Address> look_up(std::string_view text, int flags) {
@@ -99,11 +110,6 @@ Result<HostAndPort> split_address(std::string_view text) {
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
   }
-  if (colon != std::string_view::npos && is_misleading_ip(std::string(host))) {
-    return Error{
-        ErrorCode::kInvalidArgument,
-        "'" + std::string(text) + "' is not an address: write four numbers, with no leading zeros"};
-  }
   if (colon != std::string_view::npos && !host.empty()) {
     const std::string_view digits = text.substr(colon + 1);
     uint16_t port = 0;
@@ -114,6 +120,16 @@ Result<HostAndPort> split_address(std::string_view text) {
   }
   return Error{ErrorCode::kInvalidArgument,
                "'" + std::string(text) + "' is not an address: write HOST:PORT"};
+}
+
+Result<HostAndPort> split_typed_address(std::string_view text) {
+  Result<HostAndPort> parts = split_address(text);
+  if (parts && is_misleading_ip(parts->host)) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        "'" + std::string(text) + "' is not an address: write four numbers, with no leading zeros"};
+  }
+  return parts;
 }
 
 Result<Address> parse_address(std::string_view text) {

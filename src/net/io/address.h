@@ -41,6 +41,9 @@ struct HostAndPort {
 
 // These take "HOST:PORT" or "[IPV6]:PORT".
 Result<HostAndPort> split_address(std::string_view text);
+// For what a person gives now. It also refuses an IP address that would be misread, which may yet
+// be among those that the masters have stored.
+Result<HostAndPort> split_typed_address(std::string_view text);
 Result<Address> parse_address(std::string_view text);  // Numeric hosts only. Never blocks.
 // May wait for a name server. The error is kRetry if none answered.
 Result<Address> resolve_address(std::string_view text);

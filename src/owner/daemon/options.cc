@@ -70,7 +70,8 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
                                       : listening.text();
   }
   // Resolved here, once: an address belongs to one incarnation, and peers never wait for a name.
-  const Result<net::Address> resolved = net::resolve_address(address);
+  const auto parts = net::split_typed_address(address);
+  const Result<net::Address> resolved = parts ? net::resolve_address(address) : parts.error();
   if (!resolved) {
     return Error{resolved.error().code, "--advertise: " + resolved.error().message};
   }
