@@ -64,7 +64,7 @@ def test_the_package_upgrades_a_running_fleet_and_takes_it_back(
         assert (image.root / "usr/share/doc/poolkv/operating/upgrades.md").exists()
         check_masters_speak(10)
         restart_in_turn()
-        check_masters_speak(11)
+        check_masters_speak(12)
 
         install(old_package, image)
         restart_in_turn()

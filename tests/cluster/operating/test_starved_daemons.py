@@ -25,7 +25,8 @@ def as_user():
 
 def test_running_daemons_outlast_a_want_of_threads(start_cluster, as_user):
     user, prefix = as_user
-    cluster = start_cluster(masters=1, owners=2, flags=("--no-keepers", "--no-tls", "--shards=4"))
+    flags = ("--no-keepers", "--no-tls", "--shards=4", "--owner-flags=--transfer-threads=32")
+    cluster = start_cluster(masters=1, owners=3, flags=flags)
     (master,) = cluster.masters
     nodes = [master, *cluster.owners]
     for node in nodes:
@@ -36,26 +37,28 @@ def test_running_daemons_outlast_a_want_of_threads(start_cluster, as_user):
         node.restart([*prefix, *node.argv])
     for owner in cluster.owners:
         wait_until(owner.is_ready, "it serves")
-    store, value = cluster.connect(0), payload("value", MIB)
+    stores, value = cluster.connect_to_all(), payload("value", 4 * MIB)
 
     def limit_tasks(count: int) -> None:
         for node in nodes:
             limit = ["prlimit", f"--pid={node.pid}", f"--nproc={count}:"]
             subprocess.run([*prefix, *limit], check=True)
 
+    def transfers_want_a_thread() -> bool:
+        keys = [os.urandom(8) for _ in range(4)]
+        stores[0].put_many(keys, [value] * len(keys), timeout=1)
+        for store in stores:
+            store.get_many_into(keys, [bytearray(len(value)) for _ in keys], timeout=1)
+        return any("no thread can be started" in owner.log() for owner in cluster.owners)
+
     limit_tasks(1)
-    with pytest.raises(urllib.error.HTTPError, match="503"):
+    with pytest.raises(urllib.error.HTTPError) as refusal:
         master.fetch("/status.json")
-    wait_until(
-        lambda: (
-            store.put_many(["key"], [value], timeout=0.5)
-            and any("no thread can be started" in owner.log() for owner in cluster.owners)
-        ),
-        "a transfer wants a thread",
-    )
+    assert b"cannot start a thread" in refusal.value.read()
+    wait_until(transfers_want_a_thread, "a transfer wants a thread")
     limit_tasks(resource.getrlimit(resource.RLIMIT_NPROC)[0])
-    put_eventually(store, "key", value)
-    assert read(cluster.connect(1), "key") == value
+    put_eventually(stores[0], "key", value)
+    assert all(read(store, "key") == value for store in stores)
     assert all(node.is_running() for node in nodes)
 
 
