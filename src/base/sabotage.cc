@@ -138,6 +138,7 @@ Safeguard named(std::string_view name) {
       {"count-only-readable", Safeguard::kCountOnlyReadable},
       {"spare-pools", Safeguard::kSparePools},
       {"spare-sound-copies", Safeguard::kSpareSoundCopies},
+      {"fill-new-disk", Safeguard::kFillNewDisk},
       {"count-machines", Safeguard::kCountMachines},
       {"apply-first", Safeguard::kApplyFirst},
       {"quorum-majority", Safeguard::kQuorumMajority},

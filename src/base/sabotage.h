@@ -128,6 +128,7 @@ enum class Safeguard {
   kCountOnlyReadable,   // Copies on a disk that does not read are missing,
   kSparePools,          // but repair fills no pool with a disk's values.
   kSpareSoundCopies,    // A bad disk ends no value that another holder can keep.
+  kFillNewDisk,         // Nor does a new one behind a kept pool.
   kCountMachines,       // Two copies on one machine count as one.
   // A disk that outlives its owner.
   kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,

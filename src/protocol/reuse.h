@@ -87,6 +87,8 @@ struct Fill {
   Percent saved = 0;  // Pinned or not.
   HintSince<Format::k12, DiskHealth> disk;
   HintSince<Format::k12, Percent> disk_room;
+  // It has claimed all that it can, and cannot use the disk that may have its predecessor's others.
+  HintSince<Format::k12, bool> lacks_kept_disk;
 };
 
 }  // namespace poolkv::protocol

@@ -652,9 +652,7 @@ SCENARIOS = {
     "clears": Scenario(clears, KEPT, TENANT_CREWS, has_tenants=True),
     "clear-storm": Scenario(kept_storm, KEPT, (*TENANT_CREWS, Crew(threads=1)), has_tenants=True),
     "disk-restarts": Scenario(on_stocked_disks(*tier.RESTARTS), DISKS, SHELVERS),
-    "ailing-disks": Scenario(
-        on_stocked_disks(*tier.AILMENTS, *tier.DAMAGES, share_left=0.5), DISKS, SHELVERS
-    ),
+    "ailing-disks": Scenario(on_stocked_disks(*tier.AILMENTS, *tier.DAMAGES), DISKS, SHELVERS),
     "blackout": Scenario(on_stocked_disks(tier.cut_fleets_power), DISKS, SHELVERS),
     "disk-storm": Scenario(disk_storm, DISKS, SHELVERS),
     "full-disk-storm": Scenario(disk_storm, FULL_DISKS, SHELVERS + TENANT_CREWS, has_tenants=True),

@@ -4,7 +4,7 @@ if(POOLKV_SANITIZE STREQUAL "thread")
 endif()
 
 add_executable(poolkv-sim backups.cc clears.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
-                          disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc
+                          disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc unusable_disks.cc
                           master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
                           quotas.cc simulation.cc upgrade.cc worker.cc world.cc zones.cc)

@@ -78,7 +78,13 @@ void Simulation::restart_with_pools() {
 void Simulation::restart_owners_in_turn() {
   std::set<WriteId> values;
   oracle_.for_each_record([&](const protocol::Record& record) { values.insert(record.value.id); });
-  oracle_.forbid_repairs(values);
+  std::set<std::string> without_disks;
+  for (const OwnerProcess& owner : owners_) {
+    if (owner.drive() != nullptr && !owner.uses_its_disk()) {
+      without_disks.insert(owner.name());
+    }
+  }
+  oracle_.forbid_repairs(values, without_disks);
   set_traffic(true);
   for (OwnerProcess& owner : owners_) {
     world_.log("restarting " + owner.name() + " in its turn");

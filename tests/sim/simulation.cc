@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sim/unusable_disks.h"
+
 namespace poolkv::sim {
 
 namespace {
@@ -368,7 +370,10 @@ std::string Simulation::what_has_leaked() {
 }
 
 void Simulation::await(const std::function<std::string()>& what_is_wrong) {
-  if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
+  while (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
+    if (mend_a_disk_that_repair_needs(cluster_)) {
+      continue;
+    }
     log_the_masters();
     world_.require(false, "long after healing, " + what_is_wrong());
     throw World::Failed{&world_};

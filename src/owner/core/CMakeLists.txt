@@ -9,6 +9,7 @@ add_library(poolkv_owner_core STATIC
   copies/kept_line.cc
   copies/tiered_copies.cc
   disk/admission.cc
+  disk/catch_up.cc
   disk/disk_copies.cc
   disk/disk_evictor.cc
   disk/disk_operations.cc

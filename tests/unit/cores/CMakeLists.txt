@@ -68,6 +68,8 @@ if(POOLKV_SABOTAGE)
                          move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
                     DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
+  list(APPEND safeguards fill-new-disk)
+  list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable
                          count-only-readable spare-sound-copies spare-pools verify-after-joining)
   list(APPEND tests DiskTier.DisksThatHang* DiskTier.DisksThatHang* DiskTier.ErrorsOfEvery*

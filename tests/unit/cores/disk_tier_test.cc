@@ -18,7 +18,8 @@ class DiskTier : public testing::Test {
   static constexpr uint64_t kOnADisk = 4 * kInAPool;
 
   // Of two owners, each holds every value.
-  explicit DiskTier(size_t owners = 2) : rig_(owners, 2s, false, kOnADisk * kSize) {}
+  explicit DiskTier(size_t owners = 2, bool has_keepers = false)
+      : rig_(owners, 2s, has_keepers, kOnADisk * kSize) {}
 
   static Digest key(uint64_t number) { return {number, number}; }  // All of one shard.
 
@@ -409,6 +410,19 @@ TEST_F(DiskTier, OneDiskThatFailsEndsNoValueAndDrawsNoRepairs) {
   EXPECT_EQ(count_readable(), last_);
 }
 
+class KeptPoolAndDisk : public DiskTier {
+ protected:
+  KeptPoolAndDisk() : DiskTier(2, /*has_keepers=*/true) {}
+};
+
+TEST_F(KeptPoolAndDisk, ANewDiskBehindAKeptPoolGetsAllOfIt) {
+  put_more(kInAPool * 3 / 4);
+  rig_.drive(1) = MemoryDrive(kOnADisk * kSize);
+  rig_.restart(1, {});
+  rig_.pass(5s);
+  EXPECT_EQ(rig_.drive(1).rows().size(), last_ + 1) << "the rig has put one too";
+}
+
 TEST_F(DiskTier, ASaveThatJoinsALoadHasTheCopyReadAgain) {
   put_more(2 * kInAPool);
   const protocol::Value value = rig_.drive(0).row_of(key(1))->value;
@@ -443,6 +457,7 @@ TEST_F(DiskTier, ThePagesOfAnOverdueWriteStayTakenUntilItEnds) {
   rig_.drive(0).set_hanging(true);
   put_more(1);
   rig_.pass(3s);
+  start_erase(last_);  // Or it would be written again.
   EXPECT_EQ(disk.free_pages(), before - owner::disk_pages_for(kSize));
 
   rig_.drive(0).set_hanging(false);

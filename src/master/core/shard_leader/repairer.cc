@@ -69,13 +69,19 @@ void Repairer::find_going_owners(Time now) {
     if (is_draining(owner)) {
       going_.push_back(owner);
     } else if (is_out_of_reach(owner)) {
-      if (now - away_since_.try_emplace(owner, now).first->second >= roster.patience_with(owner)) {
+      if (now - away_since_.try_emplace(owner, now).first->second >= patience_with(owner)) {
         going_.push_back(owner);
       }
     }
   }
   std::erase_if(going_, [&](Incarnation owner) { return drain_line_.must_wait(owner); });
   std::ranges::sort(going_);
+}
+
+Duration Repairer::patience_with(Incarnation holder) const {
+  const std::optional<Incarnation> heir = state_.roster().heir_of(holder);
+  return heir && *leases_.fill_of(*heir).lacks_kept_disk ? Duration{}
+                                                         : state_.roster().patience_with(holder);
 }
 
 bool Repairer::is_draining(Incarnation owner) const {

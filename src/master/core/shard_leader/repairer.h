@@ -60,6 +60,7 @@ class Repairer {
   Line& line_for(Purpose purpose) { return lines_[raw(purpose)]; }
   void want(Purpose purpose, bool is_wanted);
   void find_going_owners(Time now);
+  Duration patience_with(Incarnation holder) const;
   bool is_draining(Incarnation owner) const;
   bool is_out_of_reach(Incarnation owner) const;
   void find_crowded_owners();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "owner/core/disk/catch_up.h"
 #include "owner/core/disk/disk_scrubber.h"
 #include "owner/core/disk/pin_keeper.h"
 
@@ -35,22 +36,19 @@ class DiskTier {
   // Calls `done`, never at once, when the copy has been read, or that has failed.
   void check(DiskCopy& copy, std::function<void()> done) { scrubber_.check(copy, std::move(done)); }
   void end_all_cleared() { copies_.end_cleared_on_disk(SIZE_MAX); }
-  void poll();
+  void poll(bool is_reclaiming);
   // Every 25 ms.
   void step();
 
   // Whether it is open and not stalled. One bad copy does not make a disk useless.
   bool is_working() const { return operations_.takes_work(); }
-  // A copy that was last offered to the disk by then may still be unwritten for a fault.
-  Time out_of_order_until() const;
+  Time missed_until() const { return catch_up_.missed_until(); }
   const DiskOperations& operations() const { return operations_; }
   protocol::DiskReport report() const;
   // Adds the disk's part to that of the pool.
-  protocol::Fill complete(protocol::Fill fill) const;
+  protocol::Fill complete(protocol::Fill fill, bool is_reclaiming) const;
 
  private:
-  void offer_what_was_missed();
-
   Context& context_;
   Copies& copies_;
   const Scrubber& pool_scrubber_;
@@ -60,9 +58,7 @@ class DiskTier {
   WriteBehind write_behind_;
   DiskScrubber scrubber_;
   PinKeeper pins_;
-  Time lap_is_for_ = Time::min();   // The latest mishap for which a lap has begun,
-  Time made_up_for_ = Time::min();  // and for which all has been written.
-  size_t slots_left_ = 0;
+  DiskCatchUp catch_up_{context_, copies_, operations_, write_behind_};
 };
 
 }  // namespace poolkv::owner
