@@ -17,7 +17,7 @@ Error usage_error(std::string message) {
 }
 
 template <class T>
-Flags::Setter parsed_by(Result<T> (*parse)(std::string_view), T& value) {
+Flags::Setter parsed_by(Result<T> (*parse)(std::string_view), auto& value) {
   return [parse, &value](const std::string& text) -> Result<> {
     const Result<T> parsed = parse(text);
     if (!parsed) {
@@ -154,6 +154,11 @@ Flags::Flag& Flags::add_choice(std::string name, std::string& value,
 }
 
 Flags::Flag& Flags::add(std::string name, bool& value, std::string help) {
+  return flags_.emplace_back(
+      Flag{std::move(name), std::move(help), "", "", parsed_by(parse_switch, value)});
+}
+
+Flags::Flag& Flags::add(std::string name, std::optional<bool>& value, std::string help) {
   return flags_.emplace_back(
       Flag{std::move(name), std::move(help), "", "", parsed_by(parse_switch, value)});
 }

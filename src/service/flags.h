@@ -48,6 +48,7 @@ class Flags {
 
   Flag& add(std::string name, std::string& value, std::string help);
   Flag& add(std::string name, bool& value, std::string help);
+  Flag& add(std::string name, std::optional<bool>& value, std::string help);
   Flag& add(std::string name, Duration& value, std::string help);  // "500ms", "30s"
 
   // One that the program makes if it is missing, so that a slip would go unnoticed.

@@ -27,7 +27,7 @@ Result<std::unique_ptr<FileDrive>> create_drive(const Options& options) {
 
 // The pool comes last, since it takes long and the other mistakes should be told first.
 Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
-  if (options.encrypt_data && !endpoints.credentials) {
+  if (options.encrypt_data.value_or(false) && !endpoints.credentials) {
     return Error{ErrorCode::kInvalidArgument, "--encrypt-data needs --credentials"};
   }
   const auto masters = service::parse_masters(options.daemon.masters);

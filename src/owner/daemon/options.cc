@@ -42,7 +42,9 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
   flags.add("--machine", options.machine, "owners that share this never count as two copies");
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
-  flags.add("--encrypt-data", options.encrypt_data, "encrypt values between owners");
+  flags.add("--encrypt-data", options.encrypt_data,
+            "encrypt values on every link, and not only between machines; with =false, for a "
+            "private network, on none");
   flags.add("--no-huge-pages", options.no_huge_pages,
             "do not put the pool in transparent huge pages");
   flags.add("--transfer-threads", options.transfer_threads, "0 chooses by the number of cores", 0,

@@ -38,10 +38,10 @@ struct Options {
   // first read of a MiB 48 µs instead of 8. Turn it on if huge pages trouble a host's kernel. See
   // journal/pool-memory.md.
   bool no_huge_pages = false;
-  // Keeps somebody on the network's path from reading or changing values. Off, since it halves the
-  // bytes that a core moves, and took a restore's p99 from 5 ms to 14. Turn it on, on every owner,
-  // if the network is not yours alone. See journal/securing-links.md.
-  bool encrypt_data = false;
+  // Keeps somebody on the network's path from reading or changing values. It halves the bytes that
+  // a core moves, and took a restore's p99 from 5 ms to 14. So unless it is given, only links that
+  // leave the machine are encrypted. See journal/securing-links.md.
+  std::optional<bool> encrypt_data;
   std::string congestion_control = "cubic";
   unsigned transfer_threads = 0;
   Duration drain_timeout = 60s;

@@ -56,6 +56,11 @@ void warn_of_indirect_link(Incarnation peer) {
   }
 }
 
+bool leaves_machine(int socket, const net::Address& remote) {
+  return !remote.is_loopback() &&
+         remote.endpoint().host != net::local_address(socket).endpoint().host;
+}
+
 FrameMac mac_for(std::string_view label, const net::Stream& stream) {
   FrameMac::Key key{};
   stream.export_key(label, key);
@@ -75,7 +80,9 @@ Channel::Channel(Fd socket, net::Side side, const net::Address& remote, Incarnat
             .wanted = wanted,
             .local = net::local_address(stream_.fd()).endpoint(),
             .remote = remote.endpoint(),
-            .always_encrypts = stream_.is_authenticated() && context.options.encrypt},
+            .always_encrypts =
+                stream_.is_authenticated() &&
+                context.options.encrypt.value_or(leaves_machine(stream_.fd(), remote))},
       unsent_(encode(ours_)),
       theirs_(unsent_.size()) {
   net::choose_congestion_control(stream_.fd(), context.options.congestion_control);

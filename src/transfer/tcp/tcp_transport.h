@@ -30,7 +30,9 @@ struct TcpOptions {
   unsigned threads = 0;  // The most for each kind of transfer. Zero goes by the cores.
   // With credentials, which must outlive the transport, both ends of a link prove who they are.
   const net::Credentials* credentials = nullptr;
-  bool encrypt = false;  // Needs credentials. A link that is not direct is encrypted even without.
+  // Needs credentials. By default, for links that leave the machine. One that is not direct is
+  // encrypted in any case.
+  std::optional<bool> encrypt;
   // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
   Duration lease = 10s;
   // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every

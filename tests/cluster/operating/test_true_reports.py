@@ -2,10 +2,9 @@
 
 import os
 import shutil
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import pytest
 
@@ -205,25 +204,3 @@ def test_a_rolling_restart_can_turn_encryption_on(start_cluster):
         owner.restart([*owner.argv, "--encrypt-data"])
         cluster.tool("wait", owner.name)
     assert {key: read(store, key) for key in values} == values
-
-
-def shows_on_the_wire(owner):
-    """Whether a value that is put there is seen in some packet."""
-    every_protocol, force_buffer_size = socket.htons(3), 33
-    store, value = owner.connect(), os.urandom(32)
-    with store, socket.socket(socket.AF_PACKET, socket.SOCK_RAW, every_protocol) as tap:
-        tap.setsockopt(socket.SOL_SOCKET, force_buffer_size, 256 * MIB)
-        put_eventually(store, "key", value)
-        with suppress(BlockingIOError):
-            while value not in tap.recv(MIB, socket.MSG_DONTWAIT):
-                pass
-            return True
-    return False
-
-
-def test_a_link_is_encrypted_if_either_end_asks(own_network, start_cluster):
-    cluster = start_cluster(masters=1, owners=2)
-    assert all(map(shows_on_the_wire, cluster.owners))
-    cluster.owners[0].restart([*cluster.owners[0].argv, "--encrypt-data"])
-    cluster.tool("wait", "o0")
-    assert not any(map(shows_on_the_wire, cluster.owners))

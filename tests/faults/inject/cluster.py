@@ -248,7 +248,7 @@ class Cluster:
         socket = str(self._scratch / f"{host}.socket")
         argv = self._argv("owner", host)
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
-        argv += ["--drain-timeout", "5s"] + ["--encrypt-data"] * self.shape.encrypt_data
+        argv += ["--drain-timeout", "5s", f"--encrypt-data={self.shape.encrypt_data}".lower()]
         address, http = self.network.new_address(host), self.network.new_address(host)
         owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket
