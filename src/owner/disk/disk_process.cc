@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/thread.h"
 #include "pool/backing.h"
 
 namespace poolkv::owner {
@@ -140,8 +141,9 @@ void run_if_disk_process(int argc, char** argv) {
   POOLKV_CHECK(mapping);
   DiskFiles files;
   std::mutex opening;  // Orders each call after the one that opened the files.
+  pollfd hang_up{.fd = sockets.front().get()};
   for (size_t number = 0; number < sockets.size(); ++number) {
-    std::thread([&, number] {
+    const auto serve = [&, number] {
       const Fd& socket = sockets[number];
       while (const auto call = receive_message<DiskChannel::Call>(socket)) {
         std::unique_lock lock(opening);
@@ -150,10 +152,17 @@ void run_if_disk_process(int argc, char** argv) {
         }
         send_message(socket, carry_out(*call, folder, files, nth_buffer(*mapping, number)));
       }
-    }).detach();
+    };
+    // To end for want of a thread would make a good disk look bad.
+    std::jthread thread;
+    while (thread = try_thread(serve), !thread.joinable()) {
+      if (poll(&hang_up, 1, /*timeout=*/100) > 0) {
+        _exit(0);
+      }
+    }
+    thread.detach();
   }
   // This thread never waits for the disk, so it sees the owner's end, however that comes.
-  pollfd hang_up{.fd = sockets.front().get()};
   TEMP_FAILURE_RETRY(poll(&hang_up, 1, -1));
   _exit(0);
 }
