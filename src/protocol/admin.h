@@ -110,6 +110,12 @@ struct Witnesses {
   std::vector<std::string> orphaned;  // Unused. Only release 0.1 fills it.
 };
 
+// Of a master that stays while it is needed.
+struct StopIntent {
+  bool is_asked = false;
+  bool is_imminent = false;  // The others must not count on it.
+};
+
 struct MasterStatus {
   std::string name;
   MasterId id{};
@@ -147,6 +153,7 @@ struct MasterStatus {
   HintSince<Format::k11, std::vector<std::string>> rivals;
   HintSince<Format::k11, std::string> zone;
   HintSince<Format::k11, std::vector<NamespaceStatus>> namespaces;  // By id.
+  HintSince<Format::k12, StopIntent> stop;
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

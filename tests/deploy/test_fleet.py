@@ -244,6 +244,24 @@ def test_the_budget_lets_one_master_be_evicted_and_no_second(fleet):
     fleet.pass_values()
 
 
+def test_no_rollout_takes_a_second_master_down(fleet):
+    down, needed = fleet.nodes.pod(MASTERS[0]), fleet.nodes.pod(MASTERS[2])
+    fleet.api.kubectl("cordon", down.spec["nodeName"])
+    fleet.api.kubectl("delete", "pod", down.name, "--now", NAMESPACE)
+    wait_until(lambda: down.name in fleet.api.kubectl("get", "pods", NAMESPACE), "it is pending")
+    assert f"{down.name} is not ready" in fleet.api.refusal("helm", *fleet.helm("upgrade"))
+
+    # As the StatefulSet's controller does in some versions of Kubernetes.
+    fleet.api.kubectl("delete", "pod", needed.name, "--wait=false", NAMESPACE)
+    wait_until(lambda: "staying" in needed.log.read_text(), "it stays")
+    fleet.engines()[0].exec("python", "-c", WORKER, fleet.socket, "put", "meanwhile")
+    assert fleet.nodes.pod(needed.name) is needed
+
+    fleet.api.kubectl("uncordon", down.spec["nodeName"])
+    wait_until(lambda: fleet.nodes.pod(needed.name) is not needed, "it is replaced")
+    fleet.pass_values()
+
+
 def test_an_upgrade_replaces_every_pod_and_loses_no_value(fleet):
     old = fleet.masters() + fleet.owners()
     values = yaml.safe_load((fleet.folder / "values.yaml").read_text())

@@ -40,6 +40,10 @@ masters:
   # There is no limit on the CPU, since a throttled master holds up every save.
   resources:
     requests: {cpu: 8, memory: 4Gi}
+  # If true, an upgrade may begin while a master is not ready; there is no gain to measure. Off,
+  # since Kubernetes then stops a second. Turn it on for an upgrade that is the remedy. See
+  # journal/bug-434-a-rollout-takes-the-quorum.md.
+  replaceUnready: false
   nodeSelector: {}
   tolerations: []
   priorityClassName: ""

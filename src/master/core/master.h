@@ -51,6 +51,7 @@ class Master : public consensus::Application {
   uint64_t refused_reads() const;
 
   void set_zone(std::string zone) { zone_ = std::move(zone); }
+  void set_stop_intent(protocol::StopIntent intent) { stop_intent_ = intent; }
   void set_spread_from(size_t owners) { context_.spread_from = owners; }
   // The masters on the command line, which does not go back in time with the disk.
   void set_listed(std::vector<protocol::MasterInfo> masters) { listed_ = std::move(masters); }
@@ -87,6 +88,7 @@ class Master : public consensus::Application {
 
   std::string name_;
   std::string zone_;
+  protocol::StopIntent stop_intent_;
   DigestSecret fresh_secret_;
   Context context_;
   Shared shared_;

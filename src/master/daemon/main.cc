@@ -9,6 +9,7 @@
 #include "master/daemon/health_reporter.h"
 #include "master/daemon/huge_pages.h"
 #include "master/daemon/order_reader.h"
+#include "master/daemon/stop_gate.h"
 #include "net/io/socket.h"
 
 namespace poolkv::master {
@@ -61,20 +62,33 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
 }
 
 [[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
-                        admin::StatusPage& page, const Options& options) {
+                        const admin::Access& own_access, const Options& options) {
+  admin::StatusPage page(own_access);
   HealthReporter vitals;
   const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
   OrderReader orders(options, loop, server);
   std::optional<Time> exit_by;
-  const service::StopSignals signals(loop, [&] {
+  const auto stop = [&] {
     spdlog::info("stopping: handing over the groups that this master leads");
     server.node().leave();
     exit_by = exit_by ? Clock::now() : Clock::now() + kHandoverDeadline;
+  };
+  StopGate gate(server, options.daemon.name, own_access);
+  bool is_at_gate = false;
+  const service::StopSignals signals(loop, [&] {
+    is_at_gate = options.stay_while_needed && !exit_by;
+    if (!is_at_gate) {
+      stop();
+    }
   });
   set_time_slice(kBriefSlice);
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());
+    if (is_at_gate && gate.opens(Clock::now())) {
+      is_at_gate = false;
+      stop();
+    }
     if (const std::optional<consensus::Exit> reason = server.node().exit()) {
       end_for_good(*reason, options.data_dir);
     }
@@ -108,8 +122,7 @@ Result<> run(const Options& options) {
   spdlog::info("read {} groups from disk {:016x} in {}; listening on {}",
                server.node().status(Clock::now()).replicas, raw((*disk)->id()), options.data_dir,
                options.daemon.listen);
-  admin::StatusPage page({{own_address}, endpoints->credentials});
-  serve(server, loop, *endpoints, page, options);
+  serve(server, loop, *endpoints, {{own_address}, endpoints->credentials}, options);
 }
 
 }  // namespace

@@ -14,6 +14,10 @@ struct Options {
   // Off, since a flood may then move all shards at once, and every owner loses its leases. Set it,
   // to 32 at most, where masters have cores to spare. See journal/one-leader.md.
   uint32_t spread_from = 0;
+  // Keeps a rollout from taking away the quorum; there is no gain to measure. Off, since a person's
+  // stop should not wait. Turn it on where a controller stops masters, as the chart does. See
+  // journal/bug-434-a-rollout-takes-the-quorum.md.
+  bool stay_while_needed = false;
 
   // Founds a fleet, which nothing else does; there is no gain to measure. Off, since masters that
   // had lost their disks would found an empty fleet unasked. Give it once to each founder, before

@@ -44,6 +44,23 @@
   {{- fail "the masters have no volumes; to found a new, empty fleet, install with --set founding=true" }}
   {{- end }}
 
+  {{/* A rollout goes from the last master to the first, and those of 0.2 do not stay while needed. */}}
+  {{- $down := "" }}
+  {{- range until (int .Values.masters.count) }}
+    {{- $master := printf "%s-%d" $name . }}
+    {{- with lookup "v1" "Pod" $.Release.Namespace $master }}
+      {{- $isReady := false }}
+      {{- range .status.conditions }}
+      {{- $isReady = or $isReady (and (eq .type "Ready") (eq .status "True")) }}
+      {{- end }}
+      {{- if not $isReady }}
+      {{- $down = $master }}
+      {{- else if and $down $.Release.IsUpgrade (not $.Values.masters.replaceUnready) }}
+      {{- fail (printf "%s is not ready, and Kubernetes would stop %s too; mend what its log and `poolkv status` say, or, if this upgrade is the remedy, add --set masters.replaceUnready=true and then delete its pod" $down $master) }}
+      {{- end }}
+    {{- end }}
+  {{- end }}
+
   {{- $owners := list }}
   {{- $unready := list }}
   {{- range (lookup "v1" "Pod" .Release.Namespace "").items }}

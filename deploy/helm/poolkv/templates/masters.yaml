@@ -32,7 +32,7 @@ metadata:
 spec:
   serviceName: {{ $name }}
   replicas: {{ .Values.masters.count }}
-  podManagementPolicy: Parallel  # None gets ready alone. Updates still go one at a time.
+  podManagementPolicy: Parallel  # None gets ready alone.
   minReadySeconds: 5
   selector:
     matchLabels: {{- $selector | nindent 6 }}
@@ -42,7 +42,10 @@ spec:
     spec:
       {{- include "poolkv.pod" (list . .Values.masters) | nindent 6 }}
       {{- include "poolkv.spread" (list . "master") | nindent 6 }}
-      terminationGracePeriodSeconds: 10
+      # A rollout stops one pod at a time, but also while another is down. So a master stays for as
+      # long as the fleet needs it. As process 1 it would miss a SIGTERM in its first moments.
+      terminationGracePeriodSeconds: 31536000
+      shareProcessNamespace: true
       containers:
         - name: master
           {{- include "poolkv.container" . | nindent 10 }}
@@ -54,6 +57,7 @@ spec:
             - --http=[$(POD_IP)]:9100
             - --credentials=$(POOLKV_CREDENTIALS)
             - --data-dir=/var/lib/poolkv/data
+            - --stay-while-needed
           args: {{ toJson .Values.masters.extraArgs }}
           env:
             - name: POD_NAME

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "admin/status.h"
+#include "master/daemon/server.h"
+
+namespace poolkv::master {
+
+// Holds a master's stop back while the fleet works, and would not without it. The master shows that
+// it is about to go before it asks the others, so of two that ask at once, at least one sees the
+// other. If both do, they try again at different times.
+class StopGate {
+ public:
+  StopGate(Server& server, std::string name, admin::Access access)
+      : server_(server), name_(std::move(name)), access_(std::move(access)) {}
+
+  // Call it again and again, from when the stop is asked for until it is true. It never waits.
+  bool opens(Time now);
+
+ private:
+  void ask_masters();
+
+  Server& server_;
+  const std::string name_;
+  const admin::Access access_;
+  Time next_try_;
+  Time next_complaint_;
+  std::future<Result<admin::Survey>> survey_;
+  std::jthread asker_;
+};
+
+}  // namespace poolkv::master
