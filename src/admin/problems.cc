@@ -172,6 +172,7 @@ void check_members(const FleetStatus& status, Problems& found) {
   std::vector<std::string> restarting;
   std::vector<std::string> reclaiming;
   std::vector<std::string> in_doubt;
+  std::vector<std::string> unread;
   std::set<std::string> machines;
   for (const OwnerStatus& owner : status.owners) {
     if (owner.member.state == OwnerState::kSilent) {
@@ -182,7 +183,8 @@ void check_members(const FleetStatus& status, Problems& found) {
       machines.insert(owner.member.identity.machine);
     }
     if (is_present(owner) && !owner.member.pool->awaited.empty()) {
-      (*owner.report.awaits_order ? in_doubt : reclaiming).push_back(owner.member.identity.name);
+      auto& names = owner.report.disk->state == protocol::DiskState::kUnusable ? unread : reclaiming;
+      (*owner.report.awaits_order ? in_doubt : names).push_back(owner.member.identity.name);
     }
   }
   name_some("silent owners", silent, found);
@@ -192,6 +194,10 @@ void check_members(const FleetStatus& status, Problems& found) {
       "owners whose disks were not closed, and wait for `poolkv reclaim-disks` (run it unless "
       "masters were restored from backups)",
       in_doubt, found);
+  name_some(
+      "owners whose copies are awaited, but that cannot read the disks of their last runs (mount "
+      "or mend each as its log says and restart its owner, or give them up with --fresh)",
+      unread, found);
   name_some("owners of another fleet", status.foreign_owners, found);
   name_some("owners that have not managed to join", status.joining_owners, found);
   if (machines.size() < status.settings.replicas) {

@@ -13,26 +13,30 @@ namespace {
 
 // In format 10, since the program that is started may be of either release.
 constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
-constexpr const char* kHadJoined = "POOLKV_HAD_JOINED";
+constexpr const char* kOutlived = "POOLKV_OUTLIVED_FLEET";
 
 }  // namespace
 
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor, bool had_joined) {
+                   const protocol::CheckInReply& successor, std::optional<protocol::FleetId> joined) {
   std::string text;
   for (const std::byte byte : encode(successor, Format::k10)) {
     text += fmt::format("{} ", std::to_integer<unsigned>(byte));
   }
   setenv(kVariable, text.c_str(), 1);
-  if (had_joined) {
-    setenv(kHadJoined, "1", 1);
+  if (joined) {
+    setenv(kOutlived, std::to_string(raw(*joined)).c_str(), 1);
   }
   execv(program.c_str(), argv);
   return errno_error("cannot start " + program.string() + " again");
 }
 
-bool has_outlived_its_fleet() {
-  return std::getenv(kHadJoined) != nullptr;
+std::optional<protocol::FleetId> outlived_fleet() {
+  const char* text = std::getenv(kOutlived);
+  uint64_t id = 0;
+  return std::istringstream(text != nullptr ? text : "") >> id
+             ? std::optional(protocol::FleetId{id})
+             : std::nullopt;
 }
 
 protocol::CheckInReply inherited_fleet() {

@@ -11,11 +11,11 @@ namespace poolkv::owner {
 
 // Returns only if it fails.
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor, bool had_joined);
+                   const protocol::CheckInReply& successor, std::optional<protocol::FleetId> joined);
 
-// Whether `start_afresh` has ended a run that had joined its fleet. One that had not may only have
-// been given the wrong masters or the wrong disk, which must not empty that.
-bool has_outlived_its_fleet();
+// The fleet that the run which `start_afresh` has ended had joined. Only its disk may be emptied:
+// any other may be sound, and have met the wrong masters.
+std::optional<protocol::FleetId> outlived_fleet();
 // Blank unless `start_afresh` has started this run.
 protocol::CheckInReply inherited_fleet();
 

@@ -21,7 +21,7 @@ Result<std::unique_ptr<FileDrive>> create_drive(const Options& options) {
     return std::unique_ptr<FileDrive>();
   }
   DriveOptions drive = **given;
-  drive.is_fresh |= has_outlived_its_fleet();
+  drive.outlived_fleet = outlived_fleet();
   return FileDrive::create(std::move(drive));
 }
 
@@ -98,7 +98,7 @@ int run(const Options& options, char** argv) {
   }
   if (ending->successor) {
     spdlog::warn("the masters have founded another fleet; starting afresh, with an empty pool");
-    return service::complain(start_afresh(program, argv, *ending->successor, ending->had_joined));
+    return service::complain(start_afresh(program, argv, *ending->successor, ending->joined));
   }
   return 0;
 }

@@ -1,28 +1,32 @@
 #include "owner/disk/disk_files.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
-
-#include <thread>
 
 #include "service/units.h"
 
 namespace poolkv::owner {
 namespace {
 
-// The disk's process of a run that has just been killed takes a moment to follow it.
-constexpr Duration kLockTimeout = 3s;
-constexpr Duration kLockRetryInterval = 5ms;
 constexpr uint64_t kStatBlockBytes = 512;
+constexpr uint32_t kExtentsAtOnce = 1024;
+
+struct FileHole {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
 
 Result<> outcome(bool succeeded, const char* verb, DiskFile file) {
   return succeeded ? Result<>() : errno_error(std::string("cannot ") + verb + " " + name_of(file));
 }
 
-Result<Fd> lock_folder(std::filesystem::path path) {
+Result<Fd> open_folder(std::filesystem::path path) {
   path = path.has_filename() ? path : path.parent_path();
   std::error_code shows_in_mkdir;
   std::filesystem::create_directories(path.parent_path(), shows_in_mkdir);
@@ -33,18 +37,72 @@ Result<Fd> lock_folder(std::filesystem::path path) {
   if (!folder) {
     return errno_error("cannot open the folder");
   }
-  for (const Time until = Clock::now() + kLockTimeout; flock(folder.get(), LOCK_EX | LOCK_NB) != 0;
-       std::this_thread::sleep_for(kLockRetryInterval)) {
-    if (errno != EWOULDBLOCK) {
-      return errno_error("cannot lock the folder");
+  return folder;
+}
+
+// A new name is durable once its folder has been synced, and any folder above may be new too.
+Result<> sync_names(const Fd& folder) {
+  struct stat below {};
+  struct stat here {};
+  for (Fd next = folder.duplicate(); next && fstat(next.get(), &here) == 0; below = here) {
+    if (below.st_ino != 0 && (here.st_dev != below.st_dev || here.st_ino == below.st_ino)) {
+      break;
     }
-    if (Clock::now() >= until) {
-      return Error{ErrorCode::kInvalidArgument,
-                   "another owner is using it, or an earlier run still hangs on it; give each "
-                   "owner a --disk of its own"};
+    if (fsync(next.get()) != 0) {
+      return errno_error("cannot sync the folder");
+    }
+    next = Fd(openat(next.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }
+  return {};
+}
+
+// Release 0.2 locks only the folder, as anybody can who may read it. So that lock counts only if
+// the index may be open elsewhere. The kernel gives a lease on no such file.
+Result<bool> try_to_lock(const Fd& folder, const Fd& index) {
+  if (flock(index.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? Result<bool>(false) : errno_error("cannot lock poolkv.index");
+  }
+  return flock(folder.get(), LOCK_EX | LOCK_NB) == 0 ||
+         (fcntl(index.get(), F_SETLEASE, F_WRLCK) == 0 &&
+          fcntl(index.get(), F_SETLEASE, F_UNLCK) == 0);
+}
+
+// Among the file's first bytes. Empty if the filesystem cannot tell.
+std::optional<std::vector<FileHole>> find_holes(int file, uint64_t bytes) {
+  std::vector<uint64_t> words((sizeof(fiemap) + kExtentsAtOnce * sizeof(fiemap_extent)) /
+                              sizeof(uint64_t));
+  auto* map = reinterpret_cast<fiemap*>(words.data());
+  std::vector<FileHole> holes;
+  for (uint64_t next = 0; next < bytes;) {
+    map->fm_start = next;
+    map->fm_length = bytes - next;
+    map->fm_extent_count = kExtentsAtOnce;
+    if (ioctl(file, FS_IOC_FIEMAP, map) != 0) {
+      return std::nullopt;
+    }
+    const uint64_t first = next;
+    for (const fiemap_extent& extent : std::span(&map->fm_extents[0], map->fm_mapped_extents)) {
+      if (extent.fe_logical > next && next < bytes) {
+        holes.push_back({next, std::min<uint64_t>(extent.fe_logical, bytes) - next});
+      }
+      next = std::max<uint64_t>(next, extent.fe_logical + extent.fe_length);
+    }
+    if (next == first) {
+      holes.push_back({next, bytes - next});
+      break;
     }
   }
-  return folder;
+  return holes;
+}
+
+// On btrfs a page that is overwritten would take new room, and could keep its old. Only an empty
+// file takes the flag, and only a filesystem that needs it.
+void forbid_copy_on_write(int file) {
+  int flags = 0;
+  if (ioctl(file, FS_IOC_GETFLAGS, &flags) == 0) {
+    flags |= FS_NOCOW_FL;
+    ioctl(file, FS_IOC_SETFLAGS, &flags);
+  }
 }
 
 // Whoever else may write in the folder must not be able to send values to a file that they can
@@ -73,19 +131,19 @@ const char* name_of(DiskFile file) {
   return file == DiskFile::kIndex ? "poolkv.index" : "poolkv.values";
 }
 
-Result<> DiskFiles::open(const std::filesystem::path& folder) {
-  Result<Fd> locked = lock_folder(folder);
-  if (!locked) {
-    return locked.error();
+Result<bool> DiskFiles::open(const std::filesystem::path& folder) {
+  Result<Fd> opened = open_folder(folder);
+  Result<Fd> index = opened ? open_private(*opened, name_of(DiskFile::kIndex)) : opened.error();
+  Result<Fd> values = index ? open_private(*opened, name_of(DiskFile::kValues)) : index.error();
+  Result<bool> is_locked = values ? try_to_lock(*opened, *index) : values.error();
+  if (!is_locked || !*is_locked) {
+    return is_locked;
   }
-  Result<Fd> index = open_private(*locked, name_of(DiskFile::kIndex));
-  Result<Fd> values = index ? open_private(*locked, name_of(DiskFile::kValues)) : index.error();
-  if (!values) {
-    return values.error();
-  }
-  folder_ = *std::move(locked);
-  files_ = {*std::move(index), *std::move(values)};
-  return fsync(folder_.get()) == 0 ? Result<>() : errno_error("cannot sync the folder");
+  path_ = folder;
+  folder_ = *std::move(opened);
+  files_ = {File{*std::move(index)}, File{*std::move(values)}};
+  const Result<> synced = sync_names(folder_);
+  return synced ? is_locked : synced.error();
 }
 
 Result<> DiskFiles::bypass_page_cache(DiskFile file) const {
@@ -97,28 +155,44 @@ Result<> DiskFiles::reserve(DiskFile file, uint64_t bytes) const {
   if (Result<> got = outcome(fstat(descriptor(file), &status) == 0, "examine", file); !got) {
     return got;
   }
+  if (status.st_size == 0) {
+    forbid_copy_on_write(descriptor(file));
+  }
   // XFS wants free room for a fallocate even where the file has its blocks already.
-  const uint64_t taken = status.st_blocks * kStatBlockBytes;
-  if (taken >= bytes) {
+  const std::optional<std::vector<FileHole>> known = find_holes(descriptor(file), bytes);
+  const std::vector<FileHole> holes = known.value_or(std::vector{FileHole{0, bytes}});
+  uint64_t missing = 0;
+  for (const FileHole& hole : holes) {
+    missing += hole.size;
+  }
+  missing -= known ? 0 : std::min<uint64_t>(bytes, status.st_blocks * kStatBlockBytes);
+  if (missing == 0) {
     return {};
   }
   // A fallocate that fails keeps what it has got, which would leave the host with no room at all.
   struct statvfs system {};
   if (fstatvfs(descriptor(file), &system) == 0 && system.f_blocks > 0) {
-    const uint64_t room = system.f_bavail * system.f_frsize + taken;
-    if (room < bytes) {
+    if (const uint64_t room = system.f_bavail * system.f_frsize; room < missing) {
       return Error{ErrorCode::kInvalidArgument, "its filesystem has room for only " +
-                                                    service::format_size(room) +
+                                                    service::format_size(bytes - missing + room) +
                                                     "; free some, or lower --disk-size"};
     }
   }
-  const int status_of_call =
-      fallocate(descriptor(file), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(bytes));
-  return outcome(status_of_call == 0 || errno == EOPNOTSUPP, "take room for", file);
+  for (const auto& [offset, size] : holes) {
+    if (fallocate(descriptor(file), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                  static_cast<off_t>(size)) != 0) {
+      return outcome(errno == EOPNOTSUPP, "take room for", file);
+    }
+  }
+  return {};
 }
 
-Result<> DiskFiles::resize(DiskFile file, uint64_t bytes) const {
-  return outcome(ftruncate(descriptor(file), static_cast<off_t>(bytes)) == 0, "resize", file);
+Result<> DiskFiles::resize(DiskFile file, uint64_t bytes) {
+  const bool is_done = ftruncate(descriptor(file), static_cast<off_t>(bytes)) == 0;
+  if (is_done) {
+    files_.at(raw(file)).least_size = bytes;
+  }
+  return outcome(is_done, "resize", file);
 }
 
 Result<uint64_t> DiskFiles::size(DiskFile file) const {
@@ -156,8 +230,28 @@ Result<> DiskFiles::write(DiskFile file, uint64_t offset, ByteSpan from) const {
   return {};
 }
 
-Result<> DiskFiles::sync(DiskFile file) const {
-  return outcome(fdatasync(descriptor(file)) == 0, "sync", file);
+Result<> DiskFiles::sync(DiskFile file) {
+  const Result<> synced = outcome(fdatasync(descriptor(file)) == 0, "sync", file);
+  return synced ? check_in_place(file) : synced;
+}
+
+Result<> DiskFiles::check_in_place(DiskFile file) {
+  struct stat own {};
+  if (Result<> got = outcome(fstat(descriptor(file), &own) == 0, "examine", file); !got) {
+    return got;
+  }
+  File& known = files_.at(raw(file));
+  const auto size = static_cast<uint64_t>(own.st_size);
+  known.was_cut_short |= size < std::exchange(known.least_size, size);
+  struct stat named {};
+  if (known.was_cut_short || lstat((path_ / name_of(file)).c_str(), &named) != 0 ||
+      named.st_dev != own.st_dev || named.st_ino != own.st_ino) {
+    return Error{ErrorCode::kSystem,
+                 std::string(name_of(file)) +
+                     " has been deleted, moved, hidden by a mount or cut short, so the next start "
+                     "would not find its values; put it back, or drain this owner and restart it"};
+  }
+  return {};
 }
 
 }  // namespace poolkv::owner

@@ -63,6 +63,12 @@ Result<DiskContents> DiskIndex::load(DiskChannel& disk) {
   return contents;
 }
 
+bool DiskIndex::is_of(DiskChannel& disk, protocol::FleetId fleet) const {
+  const Result<> read = disk.read(DiskFile::kIndex, {kBothHeaders});
+  const Result<ChosenHeader> chosen = read ? choose_header(disk.buffer()) : read.error();
+  return chosen && chosen->header.owner == owner_ && chosen->header.label.fleet == fleet;
+}
+
 Result<> DiskIndex::erase(DiskChannel& disk) {
   if (Result<> read = disk.read(DiskFile::kIndex, {kBothHeaders}); !read) {
     return read;
@@ -102,6 +108,10 @@ Result<std::vector<IndexRow>> DiskIndex::read_rows(DiskChannel& disk, uint64_t l
       }
     }
     const ByteSpan bytes = disk.buffer().subspan(place * kRowBytes, kRowBytes);
+    // No row is written before both headers.
+    if (label_id == 0 && !is_blank(bytes)) {
+      return Error{ErrorCode::kInvalidArgument, "its index has rows, but has lost both headers"};
+    }
     const auto row_within = [&](uint32_t pages) {
       return raw(id) < pages ? decode_row(bytes, id, label_id, pages) : std::nullopt;
     };

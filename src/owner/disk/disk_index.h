@@ -16,10 +16,11 @@ class DiskIndex {
  public:
   DiskIndex(std::string owner, uint32_t pages) : owner_(std::move(owner)), pages_(pages) {}
 
-  // These four are for one thread. An error says why the owner must do without the disk.
+  // These five are for one thread. An error says why the owner must do without the disk.
   Result<DiskContents> load(DiskChannel& disk);
   // Whether `load` has failed because the disk is now too small for its rows.
   bool would_lose_rows() const { return would_lose_rows_; }
+  bool is_of(DiskChannel& disk, protocol::FleetId fleet) const;
   // Takes away the headers and the rows in one step, unless they are known to be another owner's.
   Result<> erase(DiskChannel& disk);
   // Makes the changes so far durable, and then the label.

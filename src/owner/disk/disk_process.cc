@@ -71,7 +71,8 @@ CallReply reply_of(const Result<>& result) {
   return {.error = result ? "" : result.error().message};
 }
 
-CallReply reply_of(const Result<uint64_t>& result) {
+template <class Number>
+CallReply reply_of(const Result<Number>& result) {
   return result ? CallReply{*result} : CallReply{.error = result.error().message};
 }
 
@@ -167,8 +168,9 @@ void run_if_disk_process(int argc, char** argv) {
   _exit(0);
 }
 
-Result<> DiskChannel::open() {
-  return order({CallKind::kOpen});
+Result<bool> DiskChannel::open() {
+  const Result<uint64_t> reply = ask({CallKind::kOpen});
+  return reply ? Result<bool>(*reply != 0) : reply.error();
 }
 
 Result<> DiskChannel::bypass_page_cache(DiskFile file) {

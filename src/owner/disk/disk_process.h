@@ -33,7 +33,7 @@ class DiskChannel {
 
   MutableByteSpan buffer() const { return buffer_; }  // The child shares it.
 
-  Result<> open();  // Once, for all channels.
+  Result<bool> open();  // For all channels.
   Result<> bypass_page_cache(DiskFile file);
   Result<> reserve(DiskFile file, uint64_t bytes);
   Result<> resize(DiskFile file, uint64_t bytes);

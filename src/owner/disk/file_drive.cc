@@ -13,6 +13,9 @@ constexpr size_t kReaders = 16;
 constexpr size_t kWriters = 3;
 // The index is given room for a disk full of values of this size, and grows if they are smaller.
 constexpr uint64_t kSmallValueBytes = 64 * kKiB;
+constexpr Duration kLockRetryInterval = 20ms;
+// The disk's process of a run that has just been killed takes a moment to follow it.
+constexpr Duration kUsualTimeToLock = 3s;
 
 // The values whose last piece was in the batch.
 std::vector<ValueIo*> end_pieces(const PieceBatch& batch, bool was_moved) {
@@ -169,16 +172,42 @@ void FileDrive::announce(Result<DiskContents> contents) {
   host_->on_disk_opened(*std::move(contents));
 }
 
+Result<> FileDrive::lock_files(DiskChannel& disk) {
+  for (const Time due = Clock::now() + kUsualTimeToLock;;
+       std::this_thread::sleep_for(kLockRetryInterval)) {
+    if (const Result<bool> is_open = disk.open(); !is_open || *is_open) {
+      return is_open ? Result<>() : is_open.error();
+    }
+    if (Clock::now() >= due) {
+      succeeded(Error{ErrorCode::kSystem,
+                      "waiting for its lock, since an earlier run still hangs on it, or another "
+                      "owner is using it; give each owner a --disk of its own"});
+    }
+  }
+}
+
+// Only a disk that is to grow must have its room. Any other can still be read without.
+Result<> FileDrive::reserve_room(DiskChannel& disk) {
+  const uint64_t bytes = pages() * kDiskPageBytes;
+  const auto expected_rows = static_cast<DiskRowId>(options_.bytes / kSmallValueBytes);
+  Result<> done = disk.reserve(DiskFile::kValues, bytes);
+  done = done ? disk.reserve(DiskFile::kIndex, offset_of(expected_rows)) : done;
+  if (const Result<uint64_t> former = disk.size(DiskFile::kValues); !former || *former < bytes) {
+    return done;
+  }
+  succeeded(done);
+  return {};
+}
+
 Result<DiskContents> FileDrive::open_files(DiskChannel& disk) {
-  Result<> done = disk.open();
-  if (options_.is_fresh) {
-    done = done ? index_.erase(disk) : done;
+  Result<> done = lock_files(disk);
+  const std::optional<protocol::FleetId>& outlived = options_.outlived_fleet;
+  if (done && (options_.is_fresh || (outlived && index_.is_of(disk, *outlived)))) {
+    done = index_.erase(disk);
     done = done ? disk.resize(DiskFile::kValues, 0) : done;
   }
   Result<DiskContents> contents = done ? index_.load(disk) : done.error();
-  const auto expected_rows = static_cast<DiskRowId>(options_.bytes / kSmallValueBytes);
-  done = contents ? disk.reserve(DiskFile::kValues, pages() * kDiskPageBytes) : contents.error();
-  done = done ? disk.reserve(DiskFile::kIndex, offset_of(expected_rows)) : done;
+  done = contents ? reserve_room(disk) : contents.error();
   if (!done) {
     return done.error();
   }

@@ -15,6 +15,7 @@ struct DriveOptions {
   std::string owner;
   uint64_t bytes = 0;
   bool is_fresh = false;  // Whatever this owner has left there is to be erased.
+  std::optional<protocol::FleetId> outlived_fleet;  // So is a disk of this fleet.
 };
 
 // What a drive needs of its owner. The events come on the drive's threads, and may call it.
@@ -46,6 +47,7 @@ class FileDrive final : public Drive {
   void stop();
 
   uint32_t pages() const override { return options_.bytes / kDiskPageBytes; }
+  bool is_fresh() const override { return options_.is_fresh; }
   void open() override;
   void write(DiskOpId id, const DiskRow& row, Extent from) override;
   void read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) override;
@@ -70,6 +72,8 @@ class FileDrive final : public Drive {
   void keep_index(DiskChannel& disk);
   std::optional<IndexWork> next_index_work();
   void announce(Result<DiskContents> contents);
+  Result<> lock_files(DiskChannel& disk);
+  Result<> reserve_room(DiskChannel& disk);
   Result<DiskContents> open_files(DiskChannel& disk);
   Result<> sync_files(DiskChannel& disk, const DiskLabel& label);
 

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <fstream>
 
 #include "scratch_drive.h"
@@ -67,7 +70,53 @@ TEST_F(FilesOfADisk, ShrinkOnceNoValueIsInTheWay) {
 
 TEST_F(FilesOfADisk, HaveOneUserAtATime) {
   open();
-  EXPECT_THAT(DiskFiles().open(options_.folder).error().message, HasSubstr("another owner"));
+  EXPECT_FALSE(*DiskFiles().open(options_.folder));
+}
+
+TEST_F(FilesOfADisk, AreLockedByTheirFolderOnlyForSomebodyWhoHasTheIndexOpen) {
+  ASSERT_TRUE(*DiskFiles().open(options_.folder));
+  const Fd folder(::open(options_.folder.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(folder.get(), LOCK_EX), 0);
+  EXPECT_TRUE(*DiskFiles().open(options_.folder));
+  const std::ifstream as_release_0_2(path_of(DiskFile::kIndex));
+  EXPECT_FALSE(*DiskFiles().open(options_.folder));
+}
+
+TEST_F(FilesOfADisk, AreErasedOnlyIfTheirOwnFleetWasOutlived) {
+  open();
+  ASSERT_EQ(sync({.id = kLabelId, .fleet = protocol::FleetId{1}}), DiskResult::kDone);
+  write_page(0, 0);
+  options_.outlived_fleet = protocol::FleetId{2};
+  EXPECT_EQ(open()->rows.size(), 1);
+  options_.outlived_fleet = protocol::FleetId{1};
+  EXPECT_EQ(open()->rows.size(), 0);
+}
+
+TEST_F(FilesOfADisk, AreNotSyncedUnlessTheNextRunWouldFindThem) {
+  for (const DiskFile file : {DiskFile::kValues, DiskFile::kIndex}) {
+    open_and_sync();
+    fs::rename(path_of(file), root_ / "away");
+    EXPECT_EQ(sync(), DiskResult::kFailed);
+    fs::copy(root_ / "away", path_of(file));
+    EXPECT_EQ(sync(), DiskResult::kFailed);
+    fs::rename(root_ / "away", path_of(file));
+    EXPECT_EQ(sync(), DiskResult::kDone);
+
+    const uint64_t size = fs::file_size(path_of(file));
+    fs::resize_file(path_of(file), 0);
+    EXPECT_EQ(sync(), DiskResult::kFailed);
+    fs::resize_file(path_of(file), size);
+    EXPECT_EQ(sync(), DiskResult::kFailed);
+  }
+}
+
+TEST_F(FilesOfADisk, AreNotTakenForNewIfTheyHaveRowsUnderBlankHeaders) {
+  open_and_sync();
+  write_page(0, 0);
+  overwrite(DiskFile::kIndex, 0, std::string(kHeaderCopies * kHeaderBytes, '\0'));
+  EXPECT_FALSE(open());
+  overwrite(DiskFile::kIndex, kHeaderBytes, "damage");
+  EXPECT_FALSE(open());
 }
 
 TEST_F(FilesOfADisk, AreNeverLinksToOtherFiles) {

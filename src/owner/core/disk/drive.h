@@ -92,6 +92,8 @@ class Drive {
   virtual ~Drive() = default;
 
   virtual uint32_t pages() const = 0;
+  // Whether the operator has given up all that earlier runs left, on this disk or any other.
+  virtual bool is_fresh() const { return false; }
 
   // Once, before the calls below. It changes neither label nor rows, so a disk that the core leaves
   // alone, such as another fleet's, stays as it was. Unless the disk hangs, it ends in
