@@ -66,6 +66,7 @@ void Reclaimer::poll() {
   if (!has_begun_) {
     return;
   }
+  is_over_ = is_over();
   for (KeptCopy& kept : std::exchange(blocked_, {})) {
     claim(std::move(kept));
   }
@@ -85,6 +86,9 @@ size_t Reclaimer::unreclaimed() const {
 }
 
 bool Reclaimer::is_over() const {
+  if (is_over_) {
+    return true;
+  }
   return has_begun_ && kept_disk_.verdict() != KeptDisk::Verdict::kPending &&
          unreclaimed() == (enforced(Safeguard::kAwaitLastClaim) ? 0 : claimed_.size());
 }
@@ -165,7 +169,8 @@ void Reclaimer::take_some_rows() {
   }
   const bool drops = kept_disk_.verdict() == KeptDisk::Verdict::kDrop;
   for (size_t count = claims_.backlog(); !rows_.empty() && count < kMostChecked; ++count) {
-    if (!drops && (checking_rows_ == kRowsCheckedAtOnce || !tier_.is_working())) {
+    const bool must_wait = checking_rows_ == kRowsCheckedAtOnce || !tier_.is_working();
+    if (must_wait && !drops) {
       return;
     }
     DiskCopy* copy = disk_.find(rows_.back());
@@ -173,8 +178,11 @@ void Reclaimer::take_some_rows() {
     if (copy == nullptr || copy->stage != DiskStage::kFound) {
       continue;
     }
-    if (drops) {
+    // Whatever the disk has forgotten, a value that this run holds has not ended.
+    if (drops && !copies_.holds(copy->row.value.id) && !is_unchecked_in_pool(copy->row.value)) {
       disk_.end(*copy);
+    } else if (must_wait) {
+      continue;
     } else if (copy->row.is_pinned && enforced(Safeguard::kCheckBeforeReclaim)) {
       check_row(*copy);
     } else {

@@ -49,6 +49,7 @@ class Reclaimer {
   Claims claims_;
 
   bool has_begun_ = false;
+  bool is_over_ = false;  // Rows of values that are in memory may still be claimed after that.
   KeptLine line_;
   std::vector<Digest> wanted_;
   absl::flat_hash_set<WriteId> checking_;
