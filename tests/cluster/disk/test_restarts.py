@@ -72,25 +72,6 @@ def test_a_drained_disk_may_shrink(start_cluster: Start) -> None:
     assert (owner.disk / "poolkv.values").stat().st_size == MIB
 
 
-@known_bug(354)
-def test_values_outlast_one_start_with_disks_that_cannot_be_opened(start_cluster: Start) -> None:
-    fleet = start_with_disks(start_cluster, "64MiB")
-    put_all(fleet)
-    shut_down(fleet.owners)
-    for owner in fleet.owners:
-        os.link(owner.disk / "poolkv.index", owner.disk / "link")
-    boot(fleet.owners)
-    wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they have joined")
-    assert all(metric(owner, 'disk_state{state="unusable"}') for owner in fleet.owners)
-    cut_power(fleet, fleet.owners)
-    for owner in fleet.owners:
-        (owner.disk / "link").unlink()
-    boot(fleet.owners)
-    fleet.tool("wait")
-    with promise():
-        assert contents(fleet.owners[1], PINS) == PINS
-
-
 @known_bug(352)
 def test_a_fleet_is_shut_down_though_one_disk_is_unusable(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "64MiB", flags="--drain-timeout 1s")

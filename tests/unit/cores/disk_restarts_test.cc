@@ -200,6 +200,39 @@ TEST_F(DiskRestarts, LastCopiesOutlastADiskThatIsSlowToOpen) {
   EXPECT_EQ(count_readable(), 4);
 }
 
+TEST_F(DiskRestarts, LastCopiesOutlastStartsOnOtherDisks) {
+  put_more(4, /*pin=*/true);
+  ASSERT_TRUE(goes(1) && goes(0));
+  const std::array own{rig_.drive(0), rig_.drive(1)};
+  for (const uint64_t id : {0, 77}) {
+    for (const size_t host : {0, 1}) {
+      rig_.drive(host).label().id = id;
+      rig_.restart(host);
+    }
+    EXPECT_FALSE(finishes(0) || finishes(1));
+    EXPECT_EQ(rig_.drive(0).label().id, id);
+  }
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host) = own.at(host);
+    rig_.restart(host);
+  }
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  EXPECT_EQ(count_readable(), 4);
+}
+
+TEST_F(DiskRestarts, LastCopiesOutlastDisksThatFailAtFirst) {
+  put_more(4, /*pin=*/true);
+  ASSERT_TRUE(goes(1) && goes(0));
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_failing(true);
+    rig_.restart(host);
+  }
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  rig_.drive(0).set_failing(false);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(count_readable(), 4);
+}
+
 TEST_F(DiskRestarts, TheDiskOfARemovedOwnerIsEmptied) {
   put_more(4);
   order(protocol::Action::kRemoveOwner, status(0).member.identity.name);
@@ -243,6 +276,16 @@ TEST_F(DiskRestartsWithKeepers, BothTiersComeBack) {
   EXPECT_LE(report().disk->written_bytes, 8 * kSize);
   const owner::Copies& copies = rig_.owner(0).copies();
   EXPECT_TRUE(copies.is_on_disk(in_both) && copies.is_saved_in_memory(in_both));
+}
+
+TEST_F(DiskRestartsWithKeepers, ADiskInDoubtKeepsTheRowsOfWhatThePoolHas) {
+  put_more(8);
+  const uint64_t on_disk = report().disk->copies;
+  restart_after_roll_call(0);
+  ASSERT_TRUE(finishes(0));
+  rig_.pass(1s);
+  EXPECT_EQ(report().disk->copies, on_disk);
+  EXPECT_EQ(report().disk->written_bytes, 0);
 }
 
 TEST_F(DiskRestartsWithKeepers, ABadRowDoesNotCostAPinThatThePoolHasKept) {
@@ -343,6 +386,15 @@ TEST_F(Shutdowns, AnOrderedDrainWaitsForADiskThatIsStillOpening) {
   EXPECT_EQ(status(0).copies, copies);
   rig_.drive(0).set_hanging(false);
   EXPECT_TRUE(within(30s, [&] { return report().is_spent && status(0).copies == 0; }));
+}
+
+TEST(MasterRuns, AreNotForgottenForBeingOutOfReach) {
+  using protocol::MasterRun;
+  owner::MasterRuns runs;
+  runs.on_answer(LinkId{1}, {.disk = MasterId{1}, .run = MasterRun{1}}, /*is_suspect=*/true);
+  runs.on_answer(LinkId{2}, {.disk = MasterId{2}, .run = MasterRun{2}}, /*is_suspect=*/false);
+  EXPECT_EQ(runs.latest({{MasterRun{1}, MasterRun{2}, MasterRun{3}}}),
+            (std::vector{MasterRun{2}, MasterRun{3}}));
 }
 
 TEST(MasterRuns, CountOnlyIfTheyAreMostVotersOfEveryGroup) {
