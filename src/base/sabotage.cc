@@ -56,6 +56,7 @@ Safeguard named(std::string_view name) {
       {"await-heirs", Safeguard::kAwaitHeirs},
       {"doubt-unclosed-disk", Safeguard::kDoubtUnclosedDisk},
       {"doubt-old-disk", Safeguard::kDoubtOldDisk},
+      {"await-unread-disk", Safeguard::kAwaitUnreadDisk},
       {"keep-doubt", Safeguard::kKeepDoubt},
       {"write-out-before-going", Safeguard::kWriteOutBeforeGoing},
       {"move-pins-at-shutdown", Safeguard::kMovePinsAtShutdown},

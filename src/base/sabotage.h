@@ -134,6 +134,7 @@ enum class Safeguard {
   kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,
   kDoubtOldDisk,         // or not by the last run.
   kKeepDoubt,            // No restart ends that doubt.
+  kAwaitUnreadDisk,      // A disk that cannot be read may still have last copies.
   kWriteOutBeforeGoing,  // An owner leaves its values to its disk only when they are all there,
   kMovePinsAtShutdown,   // and its pins only if no other machine takes them.
   // Clears.

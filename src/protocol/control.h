@@ -31,6 +31,7 @@ struct CheckIn {
   Time sent;                   // By the owner's clock.
   // Only its disk has told it of that fleet. To join another would cost it nothing.
   HintSince<Format::k11, bool> is_unattached;
+  HintSince<Format::k12, bool> is_opening_disk;  // It cannot tell yet what it has seen.
 };
 
 // How one voter's log compares with what an owner has seen of the group.

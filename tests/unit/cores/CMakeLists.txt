@@ -64,7 +64,8 @@ if(POOLKV_SABOTAGE)
                     DiskTier.AHintOfAValueWhoseEnd* DiskTier.AnOverdueLoad* DiskTier.ThePagesOf*
                     DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*
                     DiskTier.TheRows* DiskTier.ADiskThatIsOnlyBehind*)
-  list(APPEND safeguards doubt-unclosed-disk keep-doubt doubt-old-disk write-out-before-going
+  list(APPEND safeguards doubt-unclosed-disk keep-doubt doubt-old-disk await-unread-disk
+       write-out-before-going
                          move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
                     DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)

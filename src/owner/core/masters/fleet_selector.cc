@@ -30,7 +30,7 @@ bool FleetSelector::choose(Time now) {
     return false;
   }
   for (const auto& [id, link] : links_) {
-    if (link.said.fleet != FleetId{} && has_most_of(configured_, link.said.fleet)) {
+    if (link.said.fleet != FleetId{} && (link.said.leads_root || !is_opening_disk_) && has_most_of(configured_, link.said.fleet)) {
       own_.fleet = link.said.fleet;
       root_heard_ = now;
       take_news();
@@ -75,6 +75,7 @@ protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   check_in.heard = disks_heard(link, now);
   check_in.sent = now;
   check_in.is_unattached = own_.version == LogIndex{} && !has_kept_pool_;
+  check_in.is_opening_disk = is_opening_disk_ && own_.version == LogIndex{};
   return check_in;
 }
 

@@ -41,6 +41,10 @@ class FleetSelector {
   bool resume(protocol::FleetId fleet);
   // It has a kept pool of that fleet, which it would give up to join another.
   void note_kept_pool() { has_kept_pool_ = true; }
+  // The disk may yet object to the masters. So this owner helps no roll call, and chooses only a
+  // fleet that has a leader without it.
+  void set_opening_disk(bool is_opening) { is_opening_disk_ = is_opening; }
+  bool has_chosen_without_disk() const { return is_opening_disk_ && has_chosen(); }
   bool has_chosen() const { return own_.fleet != protocol::FleetId{}; }
   protocol::FleetId fleet() const { return own_.fleet; }
   // The latest that any master of the fleet has told.
@@ -85,6 +89,7 @@ class FleetSelector {
   std::map<LinkId, Link> links_;
   Time root_heard_;
   bool has_kept_pool_ = false;
+  bool is_opening_disk_ = false;
 };
 
 }  // namespace poolkv::owner

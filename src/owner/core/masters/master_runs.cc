@@ -4,6 +4,13 @@
 
 namespace poolkv::owner {
 
+namespace {
+
+// A run that has ended never answers again, so it only takes up room.
+constexpr size_t kMostRunsRemembered = 64;
+
+}  // namespace
+
 void MasterRuns::on_answer(LinkId link, const protocol::CheckInReply& reply, bool is_suspect) {
   if (*reply.run == protocol::MasterRun{}) {
     return;
@@ -23,12 +30,18 @@ void MasterRuns::on_link_down(LinkId link) {
   }
 }
 
-std::vector<protocol::MasterRun> MasterRuns::latest() const {
+std::vector<protocol::MasterRun> MasterRuns::latest(std::span<const protocol::MasterRun> earlier) const {
   std::vector<protocol::MasterRun> runs;
   runs.reserve(masters_.size());
   for (const auto& [disk, master] : masters_) {
     if (!master.is_suspect) {
       runs.push_back(master.run);
+    }
+  }
+  for (const protocol::MasterRun run : earlier) {
+    const auto is_that = [&](const auto& entry) { return entry.second.run == run; };
+    if (runs.size() < kMostRunsRemembered && std::ranges::none_of(masters_, is_that)) {
+      runs.push_back(run);
     }
   }
   return runs;

@@ -15,7 +15,8 @@ class MasterRuns {
   void on_link_down(LinkId link);
 
   // Without those that may be on backups. An heir whose disk opens late cannot object to them.
-  std::vector<protocol::MasterRun> latest() const;
+  // After them come those of `earlier`, since a master that is out of reach may still be running.
+  std::vector<protocol::MasterRun> latest(std::span<const protocol::MasterRun> earlier = {}) const;
   // Whether those of `runs` that still answer are most voters of the root and of every shard.
   bool are_most_voters(std::span<const protocol::MasterRun> runs, size_t shards) const;
 

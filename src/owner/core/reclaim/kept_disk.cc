@@ -22,6 +22,9 @@ KeptDisk::KeptDisk(Context& context, MasterLinks& links, Fleet& fleet, DiskCopie
       stage_(context.drive != nullptr ? Stage::kUnopened : Stage::kUnused),
       verdict_(context.drive != nullptr ? Verdict::kPending : Verdict::kDrop) {
   fleet.set_disk_kept(stage_ != Stage::kUnused);
+  if (stage_ != Stage::kUnused && !fleet.has_inherited() && !context.drive->is_fresh()) {
+    fleet.presume_inheritance();
+  }
   // A roll call would count this owner as present before it could object. A kept pool has seen all
   // that its disk has.
   links.hold_check_ins(stage_ != Stage::kUnused && !fleet.has_inherited());
@@ -35,6 +38,8 @@ void KeptDisk::open() {
 }
 
 void KeptDisk::on_opened(std::optional<DiskContents> contents) {
+  is_late_ = links_.fleet_selector().has_chosen_without_disk();
+  links_.fleet_selector().set_opening_disk(false);
   if (contents) {
     stage_ = Stage::kOpened;
     label_ = std::move(contents->label);
@@ -49,7 +54,7 @@ void KeptDisk::on_opened(std::optional<DiskContents> contents) {
 }
 
 // Not before this run has registered, so that one which never does leaves the disk as it was.
-void KeptDisk::take_over() {
+void KeptDisk::examine() {
   std::vector<DiskRow> rows = std::exchange(rows_, {});
   if (label_.id != 0 && label_.fleet != links_.fleet_selector().fleet()) {
     context_.host.on_disk_dropped(
@@ -59,9 +64,21 @@ void KeptDisk::take_over() {
   }
   if (protocol::PoolId{label_.id} == fleet_.pool()) {
     copies_.restore(std::move(rows));
+  } else if (is_awaited()) {
+    context_.host.on_disk_dropped(
+        "it is not the one that the last run had. It is used once other hosts have made up for "
+        "that one's copies. If they cannot, mount it and restart this owner, or give its values up "
+        "with --fresh");
+    stage_ = Stage::kStandIn;
+    tier_.give_up();
+    return;
   } else if (!rows.empty()) {
     context_.host.on_disk_dropped("its owner has run without it since");
   }
+  take_over();
+}
+
+void KeptDisk::take_over() {
   is_vouched_for_ = was_closed_by_last_run() || !enforced(Safeguard::kDoubtUnclosedDisk);
   stage_ = Stage::kTakingOver;
   sync();
@@ -69,9 +86,7 @@ void KeptDisk::take_over() {
 
 void KeptDisk::give_up() {
   stage_ = Stage::kUnused;
-  verdict_ = Verdict::kDrop;
   tier_.give_up();
-  fleet_.set_disk_kept(false);
 }
 
 void KeptDisk::on_synced(DiskResult result) {
@@ -81,9 +96,10 @@ void KeptDisk::on_synced(DiskResult result) {
     ++context_.counters.disk->errors;
   }
   is_closed_ = closes && must_close_ && !has_failed_;
-  if (stage_ == Stage::kTakingOver && has_failed_) {
-    give_up();
+  if (stage_ == Stage::kTakingOver && result != DiskResult::kDone) {
+    tier_.give_up();  // Until a later one succeeds.
   } else if (stage_ == Stage::kTakingOver) {
+    has_failed_ = false;
     stage_ = Stage::kOwn;
     tier_.begin();
   }
@@ -94,23 +110,30 @@ void KeptDisk::poll() {
     open();
   }
   if (stage_ == Stage::kOpening && links_.holds_check_ins() && context_.now >= usable_by_) {
-    is_late_ = true;
-    fleet_.presume_inheritance();
+    links_.fleet_selector().set_opening_disk(true);
     links_.hold_check_ins(false);
   }
-  if (stage_ == Stage::kUnused || fleet_.find(context_.self) == nullptr) {
+  if (fleet_.find(context_.self) == nullptr) {
     return;
   }
   if (stage_ == Stage::kOpened) {
-    take_over();
+    examine();
   }
   if (verdict_ != Verdict::kDrop && reviews_.due(context_.now)) {
     review();
   }
-  if (stage_ == Stage::kOwn && !syncing_ &&
+  if (stage_ == Stage::kStandIn && verdict_ == Verdict::kDrop) {
+    take_over();
+  }
+  fleet_.set_disk_kept(stage_ != Stage::kUnused);  // It has registered as an heir all the same.
+  if ((stage_ == Stage::kOwn || stage_ == Stage::kTakingOver) && !syncing_ &&
       (must_close_ ? is_closing() : syncs_.due(context_.now))) {
     sync();
   }
+}
+
+bool KeptDisk::is_awaited() const {
+  return !fleet_.find(context_.self)->pool->awaited.empty();
 }
 
 // No timer ends the wait for a disk, which may have last copies. But once every shard has had all
@@ -118,7 +141,7 @@ void KeptDisk::poll() {
 void KeptDisk::review() {
   const protocol::KeptPool& pool = *fleet_.find(context_.self)->pool;
   const bool is_empty = stage_ == Stage::kOwn && copies_.count(DiskStage::kFound) == 0;
-  if (is_empty || pool.awaited.empty()) {
+  if (is_empty || !is_awaited() || (is_unread() && !enforced(Safeguard::kAwaitUnreadDisk))) {
     verdict_ = Verdict::kDrop;
     return;
   }
@@ -128,7 +151,7 @@ void KeptDisk::review() {
                       links_.runs().are_most_voters(label_.master_runs, context_.settings.shards);
     awaits_order_ = !is_vouched_for_;
   }
-  const bool is_held_up = awaits_order_ || (context_.now >= usable_by_ && !tier_.is_working());
+  const bool is_held_up = awaits_order_ || is_unread() || (context_.now >= usable_by_ && !tier_.is_working());
   if (is_held_up && links_.shards_never_whole() == 0) {
     verdict_ = Verdict::kDrop;
   } else if (stage_ == Stage::kOwn && is_vouched_for_) {
@@ -148,7 +171,7 @@ void KeptDisk::sync() {
   const bool is_in_doubt =
       !is_vouched_for_ && copies_.count(DiskStage::kFound) > 0 && enforced(Safeguard::kKeepDoubt);
   const bool is_exact = !is_in_doubt && !has_failed_;
-  auto runs = is_exact ? links_.runs().latest() : label_.master_runs;
+  auto runs = is_exact ? links_.runs().latest(label_.master_runs) : label_.master_runs;
   // Either would have an heir trust the rows before masters that may have forgotten a clear.
   if (must_close_ || runs != label_.master_runs) {
     tier_.end_all_cleared();

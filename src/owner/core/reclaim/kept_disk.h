@@ -12,6 +12,10 @@ namespace poolkv::owner {
 // A kept pool's table is exact at every instruction. A disk that was not closed may have forgotten
 // its last moments, and so have the row of a value whose end its owner had heard of. That does no
 // harm unless the masters have forgotten it too. Until that is ruled out, the disk is *in doubt*.
+//
+// Not to have seen the copies is no proof that they are gone. So the predecessors stay awaited while
+// the disk cannot be used, or is not the one that they had: until no value depends on them any more,
+// or an operator gives them up.
 class KeptDisk {
  public:
   // What is to become of the rows that earlier runs have left.
@@ -27,7 +31,7 @@ class KeptDisk {
   bool awaits_order() const { return awaits_order_ && verdict_ == Verdict::kPending; }
   // Whether a successor could reclaim what is written now.
   bool outlives_run() const;
-  bool is_sound() const { return stage_ != Stage::kUnused && !has_failed_; }  // So far.
+  bool is_sound() const { return !is_unread() && !has_failed_; }  // So far.
 
   // Once the owner heeds no master any more; and if it does so again after all.
   void close() { must_close_ = true; }
@@ -36,13 +40,18 @@ class KeptDisk {
   bool is_closed() const { return is_closed_; }  // All that was written is durable.
 
  private:
-  enum class Stage : uint8_t { kUnopened, kOpening, kOpened, kTakingOver, kOwn, kUnused };
+  enum class Stage : uint8_t { kUnopened, kOpening, kOpened,
+    kStandIn,  // It is not the awaited one, and gets no label, or the next run would take it for that.
+    kTakingOver, kOwn, kUnused, };
   enum class Purpose : uint8_t { kRoutine, kToClose };
 
   void open();
+  void examine();
   void take_over();
   void give_up();
   void review();
+  bool is_unread() const { return stage_ == Stage::kUnused || stage_ == Stage::kStandIn; }
+  bool is_awaited() const;
   bool was_closed_by_last_run() const;
   void sync();
 
