@@ -97,8 +97,29 @@ void Operator::let_owners_reclaim_disks() {
     order(protocol::Action::kReclaimDisks, "");
   }
   if (cluster_.has_disks) {
+    for (OwnerProcess* owner : cluster_.owners) {
+      see_to_unread_disk(*owner);
+    }
     world_.after(world_.between(200ms, 3s), [this] { let_owners_reclaim_disks(); });
   }
+}
+
+// Repairs have their chance first. Only a disk that is gone for good is given up.
+void Operator::see_to_unread_disk(OwnerProcess& owner) {
+  const auto is_advised = [&owner] {
+    return owner.incarnation() != Incarnation{} && owner.drive() != nullptr &&
+           !owner.uses_its_disk() && !owner.core().report(owner.clock()).pool->has_reclaimed;
+  };
+  if (!is_advised()) {
+    return;
+  }
+  world_.after(5s, [&owner, is_advised, run = owner.run()] {
+    if (owner.run() == run && is_advised()) {
+      const bool is_there = owner.drive()->image().label.id == raw(owner.core().fleet().pool());
+      is_there ? owner.kill() : owner.kill_with_pool();
+      owner.start();
+    }
+  });
 }
 
 void Operator::wipe_retired_disk() {

@@ -36,6 +36,7 @@ class Operator {
   void let_owners_reclaim_disks();
 
  private:
+  void see_to_unread_disk(OwnerProcess& owner);
   void wipe_retired_disk();
   admin::Survey survey() const;
   std::string name_of(MasterId disk) const;

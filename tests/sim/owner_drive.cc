@@ -51,10 +51,16 @@ void OwnerDrive::lose_power() {
 
 void OwnerDrive::replace(const DiskImage& image) {
   excuse_all();
+  is_fresh_ = false;
   image_ = image;
   image_.resize(pages_);
   durable_ = image_;
   excuse_all();
+}
+
+void OwnerDrive::empty() {
+  replace({});
+  is_fresh_ = true;
 }
 
 void OwnerDrive::flip_a_bit() {
@@ -83,7 +89,7 @@ void OwnerDrive::excuse_all() {
 
 void OwnerDrive::open() {
   step([this] {
-    excuse([&](const DiskRow& row) { return faults.is_unusable || !image_.is_intact(row); });
+    excuse([&](const DiskRow& row) { return !image_.is_intact(row); });
     owner_.core().on_disk_opened(
         faults.is_unusable ? std::nullopt : std::optional(image_.contents()), owner_.clock());
   });
@@ -184,6 +190,7 @@ void OwnerDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
 }
 
 void OwnerDrive::write_label(DiskOpId id, const owner::DiskLabel& label) {
+  is_fresh_ = false;
   image_.set_label(label);
   durable_.set_label(label);
   end(id, world_.chance(faults.errors) ? DiskResult::kFailed : DiskResult::kDone);
@@ -239,9 +246,6 @@ void OwnerDrive::end(DiskOpId id, DiskResult result) {
     owner::DiskCompletion completion{id, result};
     if (id == sync_) {
       sync_.reset();
-      if (result != DiskResult::kDone && !has_synced_) {
-        excuse_all();  // The owner does without such a disk.
-      }
       (result == DiskResult::kDone ? has_synced_ : has_failed_a_sync_) = true;
     } else if (const Operation operation = under_way_.extract(id).mapped();
                result == DiskResult::kDone) {

@@ -24,15 +24,17 @@ class OwnerDrive : public owner::Drive {
   OwnerDrive(Cluster& cluster, OwnerProcess& owner, uint64_t bytes);
 
   uint32_t pages() const override { return pages_; }
+  bool is_fresh() const override { return is_fresh_; }
   const DiskImage& image() const { return image_; }
   // Whether its row and its bytes would outlast any power loss.
   bool keeps(WriteId value) const;
   bool has_failed_a_sync() const { return has_failed_a_sync_; }  // In this run.
 
   void on_kill();
-  // These two only while the owner is down.
+  // These three only while the owner is down.
   void lose_power();
   void replace(const DiskImage& image);
+  void empty();  // As by --fresh, which is given until a run has labelled it.
   void flip_a_bit();
 
   Faults faults;
@@ -69,6 +71,7 @@ class OwnerDrive : public owner::Drive {
   uint32_t pages_;
   DiskImage image_;
   DiskImage durable_;
+  bool is_fresh_ = false;
 
   // Of this run.
   std::map<owner::DiskOpId, Operation> under_way_;

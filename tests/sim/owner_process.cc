@@ -158,7 +158,7 @@ owner::Environment OwnerProcess::take_pool() {
 void OwnerProcess::kill_with_pool() {
   lose_power();
   if (drive_) {
-    drive_->replace({});
+    drive_->empty();
   }
 }
 

@@ -48,9 +48,12 @@ def fleet(start_cluster: Start, tmp_path: Path, request: pytest.FixtureRequest) 
         yield started
 
 
-def test_values_outlast_restarts_on_a_nearly_full_filesystem(fleet: Cluster) -> None:
+def test_values_outlast_restarts_on_a_nearly_full_filesystem(fleet: Cluster, tmp_path: Path) -> None:
+    values = tmp_path / fleet.owners[0].name / "poolkv.values"
     for size in ("256MiB", "260MiB"):
         shut_down(fleet.owners)
+        # As after a sparse copy to another drive.
+        subprocess.run(["fallocate", "-p", "-o", "16M", "-l", "200M", values], check=True)
         for owner in fleet.owners:
             owner.restart(owner.argv_with("--disk-size", size))
         await_disks(fleet)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 
 import pytest
+from roll_calls import awaited
 
 from harness import KIB, Cluster, Node, metric, output_of, payload, put_eventually, read, wait_until
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
@@ -146,7 +147,7 @@ def test_disks_that_open_late_still_object_to_a_backup(fleet: Cluster) -> None:
     with held_by_a_hung_run(fleet.owners[0]), held_by_a_hung_run(fleet.owners[1]):
         boot([master, *fleet.owners])
         time.sleep(8)  # Owners check in without their disks after five.
-    wait_until(lambda: "objectors': ['o0', 'o1']" in str(fleet.status()), "the owners object")
+    wait_until(lambda: awaited(fleet.status(), "objectors"), "the owners object")
     assert not master.is_ready()
 
     shut_down([master])

@@ -66,6 +66,9 @@ void MemoryDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> in
 
 void MemoryDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
   const auto run = [this, label] {
+    if (fails_) {
+      return DiskResult::kFailed;
+    }
     label_ = label;
     return DiskResult::kDone;
   };
