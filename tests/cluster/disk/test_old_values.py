@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from disk_shim import DiskShim
-from roll_calls import assert_none_elects
+from roll_calls import assert_none_elects, awaited, excuse
 
 import poolkv
 from harness import PATIENCE, Cluster, payload, wait_until
@@ -87,6 +87,7 @@ def test_disks_that_have_forgotten_as_much_as_the_masters_give_nothing(fleet: Cl
 def test_disks_that_open_too_late_to_object_to_a_backup_give_it_nothing(fleet: Cluster) -> None:
     """Their owners had met the backup before they lost power."""
     (master,) = fleet.masters
+    last = max(owner["incarnation"] for owner in fleet.status()["owners"])
     master.kill()
     restore([master.data_dir])
     boot([master])
@@ -97,7 +98,10 @@ def test_disks_that_open_too_late_to_object_to_a_backup_give_it_nothing(fleet: C
     shim.set("hung")
     for owner in fleet.owners:
         owner.restart(shim.command(owner.argv))
+    wait_until(lambda: awaited(fleet.status(), "awaited_owners"), "the roll call waits for them")
+    excuse([master], "--without-owners", "o0,o1")
     wait_until(master.is_ready, "the backup passes its roll call")
+    wait_until(lambda: min(owner["incarnation"] for owner in fleet.status()["owners"]) > last, "they join")
     shim.set(None)
     wait_until(
         lambda: any(owner["awaits_order"] for owner in fleet.status()["owners"]),
