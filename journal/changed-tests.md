@@ -25,7 +25,7 @@ These were changed [after they had failed](disk-tests.md). Somebody else then re
 |---|---|
 | Storms may order `reclaim-disks` | **The test was wrong**: by G30 such a disk waits. But the new one is looser than it need be. It never asks whether the order was due, nor whether values with other copies heal without it. That is left to `disk-restarts` and `ailing-disks`, which give none, and to `NobodyWaitsForADiskWhoseValuesHaveAllBeenRepaired`. |
 | The audit's saved bytes are a range | **The test was wrong**: the status gives each tier's bytes, but not their overlap. The range can hide a stray or missing copy. The count of values is still exact, every disk must be empty at the end, and the simulator compares exact bytes. |
-| One owner at most gets a former fleet's disk | **It hid a real stall.** The roll call waited for owners that had returned, which the guarantees do not allow. That is [fixed](disk-tests.md#a-former-fleets-disk-at-a-roll-call). The limit has yet to be lifted. |
+| One owner at most gets a former fleet's disk | **It hid a real stall.** The roll call waited for owners that had returned, which the guarantees do not allow. That is [fixed](disk-tests.md#a-former-fleets-disk-at-a-roll-call). The limit has since been lifted. |
 | One drain gets 60 s more | **It hides a real stall**, now a known issue too. O5 lets an owner outstay its timeout with a last copy, so no promise is broken. The excuse needs disks and a shared machine, and lasts as long as repairs wait. |
 | The floor of `ailing-disks` is 50% | 95% was never promised, but **50% is too loose**: 14% went, and it passes three times that. About 75% would test something. It stays for now, since one run cannot set a floor. The evictions are a real weakness, which the note on G32 admits. |
 

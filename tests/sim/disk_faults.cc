@@ -69,11 +69,6 @@ void Nemesis::swap_drive(OwnerProcess& owner) {
   if (is_only_the_label) {
     image.damage_label();
   }
-  // One owner at most gets a former fleet's disk. See journal/changed-tests.md.
-  if (image.label.fleet != cluster_.oracle.fleet() &&
-      (&owner != cluster_.owners.front() || cluster_.owners.size() < 3)) {
-    image = {};
-  }
   owner.drive()->replace(image);
   undo_later((is_only_the_label ? "a damaged label" : "an old disk of " + source.name()) + " on " +
                  owner.name(),

@@ -70,6 +70,7 @@ void Simulation::reboot_all_machines() {
     };
     return std::ranges::any_of(owners_, is_unknown) ? "the root does not know every disk" : "";
   });
+  world_.run_for(1500ms);  // So that every label has the masters' present runs.
   std::map<Incarnation, const OwnerDrive*> drives;
   for (const OwnerProcess& owner : owners_) {
     if (owner.uses_its_disk()) {
@@ -78,7 +79,8 @@ void Simulation::reboot_all_machines() {
   }
   set_traffic(true);
   world_.run_for(world_.between(0ms, 1500ms));
-  if (can_shut_down_all() && world_.chance(0.7)) {
+  const bool is_orderly = can_shut_down_all() && world_.chance(0.7);
+  if (is_orderly) {
     shut_down_all();
   }
   std::set<WriteId> lasting;
@@ -92,15 +94,41 @@ void Simulation::reboot_all_machines() {
   oracle_.forbid_losses(lasting);
   world_.log("every owner's machine is off");
   std::ranges::for_each(owners_, &OwnerProcess::lose_power);
-  if (world_.chance(0.5)) {
+  const bool do_masters_restart = world_.chance(0.5);
+  if (do_masters_restart) {
     copy_disks(/*stops_them=*/true);
+  }
+  const bool is_false_start = world_.chance(0.3);
+  operator_.expect_no_call_for_order(!do_masters_restart || (is_orderly && !is_false_start));
+  if (is_false_start) {
+    start_once_without_disks();
   }
   for (OwnerProcess& owner : owners_) {
     world_.run_for(world_.between(0ms, 500ms));
     owner.start();
   }
   work_for(500ms);
+  await([this] { return what_is_unhealed(); });
   oracle_.forbid_losses({});
+  operator_.expect_no_call_for_order(false);
+}
+
+void Simulation::start_once_without_disks() {
+  world_.log("fault: no disk can be used at first");
+  set_traffic(false);
+  for (OwnerProcess& owner : owners_) {
+    if (owner.drive() != nullptr) {
+      owner.drive()->faults = {.is_unusable = world_.chance(0.5), .errors = 1};
+    }
+    owner.start();
+  }
+  world_.run_for(world_.between(0s, 4s));
+  for (OwnerProcess& owner : owners_) {
+    owner.lose_power();
+    if (owner.drive() != nullptr) {
+      owner.drive()->faults = {};
+    }
+  }
 }
 
 // An owner that cannot leave all on its disk drains instead, and must then stay for its last

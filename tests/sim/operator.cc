@@ -94,6 +94,7 @@ void Operator::look_after_retired_disks() {
 
 void Operator::let_owners_reclaim_disks() {
   if (std::ranges::any_of(cluster_.owners, &OwnerProcess::awaits_order)) {
+    world_.require(!expects_no_call_, "a disk waits for an order without cause");
     order(protocol::Action::kReclaimDisks, "");
   }
   if (cluster_.has_disks) {

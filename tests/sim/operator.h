@@ -34,6 +34,7 @@ class Operator {
   void look_after_retired_disks();
   // Likewise. The operator knows which history is false, and gives no such order for that.
   void let_owners_reclaim_disks();
+  void expect_no_call_for_order(bool expects) { expects_no_call_ = expects; }
 
  private:
   void see_to_unread_disk(OwnerProcess& owner);
@@ -50,6 +51,7 @@ class Operator {
   std::string coming_;
   std::string going_;
   std::optional<protocol::Action> step_;
+  bool expects_no_call_ = false;
 };
 
 }  // namespace poolkv::sim

@@ -84,6 +84,7 @@ class Simulation {
   std::string what_ails_the_disk_of(OwnerProcess& owner);
   void outlast_a_hung_disk();
   void reboot_all_machines();
+  void start_once_without_disks();
   bool can_shut_down_all() const;
   void shut_down_all();
   bool leaves_on_disk(const OwnerProcess& owner, const protocol::Value& value) const;

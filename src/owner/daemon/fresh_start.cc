@@ -18,7 +18,8 @@ constexpr const char* kOutlived = "POOLKV_OUTLIVED_FLEET";
 }  // namespace
 
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor, std::optional<protocol::FleetId> joined) {
+                   const protocol::CheckInReply& successor,
+                   std::optional<protocol::FleetId> joined) {
   std::string text;
   for (const std::byte byte : encode(successor, Format::k10)) {
     text += fmt::format("{} ", std::to_integer<unsigned>(byte));

@@ -11,7 +11,8 @@ namespace poolkv::owner {
 
 // Returns only if it fails.
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor, std::optional<protocol::FleetId> joined);
+                   const protocol::CheckInReply& successor,
+                   std::optional<protocol::FleetId> joined);
 
 // The fleet that the run which `start_afresh` has ended had joined. Only its disk may be emptied:
 // any other may be sound, and have met the wrong masters.

@@ -30,7 +30,8 @@ bool FleetSelector::choose(Time now) {
     return false;
   }
   for (const auto& [id, link] : links_) {
-    if (link.said.fleet != FleetId{} && (link.said.leads_root || !is_opening_disk_) && has_most_of(configured_, link.said.fleet)) {
+    if (link.said.fleet != FleetId{} && (link.said.leads_root || !is_opening_disk_) &&
+        has_most_of(configured_, link.said.fleet)) {
       own_.fleet = link.said.fleet;
       root_heard_ = now;
       take_news();

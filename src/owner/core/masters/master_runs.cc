@@ -30,7 +30,8 @@ void MasterRuns::on_link_down(LinkId link) {
   }
 }
 
-std::vector<protocol::MasterRun> MasterRuns::latest(std::span<const protocol::MasterRun> earlier) const {
+std::vector<protocol::MasterRun> MasterRuns::latest(
+    std::span<const protocol::MasterRun> earlier) const {
   std::vector<protocol::MasterRun> runs;
   runs.reserve(masters_.size());
   for (const auto& [disk, master] : masters_) {

@@ -151,7 +151,8 @@ void KeptDisk::review() {
                       links_.runs().are_most_voters(label_.master_runs, context_.settings.shards);
     awaits_order_ = !is_vouched_for_;
   }
-  const bool is_held_up = awaits_order_ || is_unread() || (context_.now >= usable_by_ && !tier_.is_working());
+  const bool is_held_up =
+      awaits_order_ || is_unread() || (context_.now >= usable_by_ && !tier_.is_working());
   if (is_held_up && links_.shards_never_whole() == 0) {
     verdict_ = Verdict::kDrop;
   } else if (stage_ == Stage::kOwn && is_vouched_for_) {

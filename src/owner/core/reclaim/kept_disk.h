@@ -13,9 +13,9 @@ namespace poolkv::owner {
 // its last moments, and so have the row of a value whose end its owner had heard of. That does no
 // harm unless the masters have forgotten it too. Until that is ruled out, the disk is *in doubt*.
 //
-// Not to have seen the copies is no proof that they are gone. So the predecessors stay awaited while
-// the disk cannot be used, or is not the one that they had: until no value depends on them any more,
-// or an operator gives them up.
+// Not to have seen the copies is no proof that they are gone. So the predecessors stay awaited
+// while the disk cannot be used, or is not the one that they had: until no value depends on them
+// any more, or an operator gives them up.
 class KeptDisk {
  public:
   // What is to become of the rows that earlier runs have left.
@@ -40,9 +40,16 @@ class KeptDisk {
   bool is_closed() const { return is_closed_; }  // All that was written is durable.
 
  private:
-  enum class Stage : uint8_t { kUnopened, kOpening, kOpened,
-    kStandIn,  // It is not the awaited one, and gets no label, or the next run would take it for that.
-    kTakingOver, kOwn, kUnused, };
+  enum class Stage : uint8_t {
+    kUnopened,
+    kOpening,
+    kOpened,
+    kStandIn,  // It is not the awaited one, and gets no label, or the next run would take it for
+               // that.
+    kTakingOver,
+    kOwn,
+    kUnused,
+  };
   enum class Purpose : uint8_t { kRoutine, kToClose };
 
   void open();
