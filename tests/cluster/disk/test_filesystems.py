@@ -24,6 +24,12 @@ def mount_new(kind: str, volume: Path) -> None:
     subprocess.run(["mount", "-o", "loop", image, volume], check=True)
 
 
+def move_sparsely(source: Path, target: Path) -> None:
+    subprocess.run(["cp", "--archive", "--sparse=always", source, target], check=True)
+    source.unlink()
+    subprocess.run(["sync", "--file-system", source.parent], check=True)
+
+
 def await_disks(fleet: Cluster) -> None:
     fleet.tool("wait")
     wait_until(
@@ -33,7 +39,9 @@ def await_disks(fleet: Cluster) -> None:
 
 
 @pytest.fixture(params=["ext4", "xfs", "btrfs"])
-def fleet(start_cluster: Start, tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+def fleet(
+    start_cluster: Start, tmp_path: Path, request: pytest.FixtureRequest
+) -> Iterator[Cluster]:
     started = start_with_disks(start_cluster, "8MiB")
     with private_mounts():
         for owner in started.owners:
@@ -48,12 +56,13 @@ def fleet(start_cluster: Start, tmp_path: Path, request: pytest.FixtureRequest) 
         yield started
 
 
-def test_values_outlast_restarts_on_a_nearly_full_filesystem(fleet: Cluster, tmp_path: Path) -> None:
+def test_values_outlast_restarts_on_a_nearly_full_filesystem(
+    fleet: Cluster, tmp_path: Path
+) -> None:
     values = tmp_path / fleet.owners[0].name / "poolkv.values"
     for size in ("256MiB", "260MiB"):
         shut_down(fleet.owners)
-        # As after a sparse copy to another drive.
-        subprocess.run(["fallocate", "-p", "-o", "16M", "-l", "200M", values], check=True)
+        move_sparsely(values.rename(values.with_name("former")), values)
         for owner in fleet.owners:
             owner.restart(owner.argv_with("--disk-size", size))
         await_disks(fleet)

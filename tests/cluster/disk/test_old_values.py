@@ -101,7 +101,9 @@ def test_disks_that_open_too_late_to_object_to_a_backup_give_it_nothing(fleet: C
     wait_until(lambda: awaited(fleet.status(), "awaited_owners"), "the roll call waits for them")
     excuse([master], "--without-owners", "o0,o1")
     wait_until(master.is_ready, "the backup passes its roll call")
-    wait_until(lambda: min(owner["incarnation"] for owner in fleet.status()["owners"]) > last, "they join")
+    wait_until(
+        lambda: min(owner["incarnation"] for owner in fleet.status()["owners"]) > last, "they join"
+    )
     shim.set(None)
     wait_until(
         lambda: any(owner["awaits_order"] for owner in fleet.status()["owners"]),

@@ -288,6 +288,15 @@ TEST_F(DiskRestartsWithKeepers, ADiskInDoubtKeepsTheRowsOfWhatThePoolHas) {
   EXPECT_EQ(report().disk->written_bytes, 0);
 }
 
+TEST_F(DiskRestartsWithKeepers, NothingIsEvictedForWantOfItsRowsClaim) {
+  put_more(2 * kInAPool);
+  restart_after_roll_call(0);
+  ASSERT_FALSE(finishes(0));
+  put_more(8);
+  EXPECT_EQ(report().evictions, 0);
+  EXPECT_EQ(count_readable(1), last_);
+}
+
 TEST_F(DiskRestartsWithKeepers, ABadRowDoesNotCostAPinThatThePoolHasKept) {
   put_tiny_values(4 * protocol::kMostClaims);  // More than are checked at once.
   put_more(1, /*pin=*/true);

@@ -53,6 +53,12 @@ void Copies::end_everywhere(WriteId value) {
 
 bool Copies::leave_to_disk(Copy& copy) {
   DiskCopy* twin = disk_.find(copy.value.id);
+  // The record names this run already, so an inherited row need not wait for its own claim.
+  if (twin != nullptr && copy.role == Role::kSaved &&
+      (twin->is_found() || twin->stage == DiskStage::kClaimed)) {
+    disk_.claim(*twin);
+    apply_record_on_disk(copy.record(), has_current_grant(copy));
+  }
   if (twin != nullptr && twin->is_saved()) {
     twin->last_use = space_.policy().pack_last_use(copy.slot);
     twin->is_vouched_for |= copy.is_vouched_for;

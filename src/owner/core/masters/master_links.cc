@@ -23,6 +23,7 @@ void MasterLinks::remember(std::span<const ObservedCommit> observed_commits) {
   for (const ObservedCommit& seen : observed_commits) {
     groups_.push_back({.term = seen.term, .seen = seen});
   }
+  told_observed_commits_.clear();
 }
 
 std::vector<ObservedCommit> MasterLinks::observed_commits() const {
