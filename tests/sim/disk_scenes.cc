@@ -72,9 +72,12 @@ void Simulation::reboot_all_machines() {
   });
   world_.run_for(1500ms);  // So that every label has the masters' present runs.
   std::map<Incarnation, const OwnerDrive*> drives;
+  bool are_labels_current = true;
   for (const OwnerProcess& owner : owners_) {
     if (owner.uses_its_disk()) {
       drives[owner.incarnation()] = owner.drive();
+    } else if (owner.drive() != nullptr) {
+      are_labels_current = false;
     }
   }
   set_traffic(true);
@@ -99,7 +102,8 @@ void Simulation::reboot_all_machines() {
     copy_disks(/*stops_them=*/true);
   }
   const bool is_false_start = world_.chance(0.3);
-  operator_.expect_no_call_for_order(!do_masters_restart || (is_orderly && !is_false_start));
+  operator_.expect_no_call_for_order((!do_masters_restart && are_labels_current) ||
+                                     (is_orderly && !is_false_start));
   if (is_false_start) {
     start_once_without_disks();
   }
