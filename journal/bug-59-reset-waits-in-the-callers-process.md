@@ -12,6 +12,7 @@ but this engine has no loop, and its call must return the outcome.
 
 **Why it stays.** There are two other ways, and neither was built. Interrupting the transfers would lose the last request's blocks at every sleep, even in a healthy
 fleet, and cannot stop LMCache's server. Copying their pages aside would take up to half of the KV cache's size in the host's memory. The wait is bounded, and such
-an engine serves nobody during a call, so it is the least harm.
+an engine serves nobody during a call, so it is the least harm. Copies would also let saves end after the reset, where release 0.2 says that it is answered
+only once they have ended: a trainer could no longer count on a hit, or on a clear being final.
 
 **The test.** `test_a_reset_in_the_callers_process_does_not_wait_for_the_store` in tests/integrations/test_vllm_resets.py, which is expected to fail.

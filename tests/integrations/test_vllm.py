@@ -111,7 +111,7 @@ class Engine:
         self.manager.on_workers_ready()
         self.scheduler = SimpleNamespace(
             schedule=lambda: SimpleNamespace(total_num_scheduled_tokens=0),
-            update_from_output=lambda plan: None,
+            update_from_output=lambda plan, output: None,
             running=[],
             _handle_blocked_waiting_request=None,
             kv_cache_config=SimpleNamespace(kv_cache_groups=groups),
@@ -133,14 +133,14 @@ class Engine:
         return np.asarray(self.manager.primary_tier.get_kv_memoryview()).view(np.uint8)
 
     def new_request(self):
-        self.scheduler.update_from_output(self.scheduler.schedule())
+        self.scheduler.update_from_output(self.scheduler.schedule(), None)
         request = ReqContext(str(uuid.uuid4()))
         self.manager.on_new_request(request)
         return request
 
     def step(self, request):
         """Whether transfers are still under way."""
-        self.scheduler.update_from_output(self.scheduler.schedule())
+        self.scheduler.update_from_output(self.scheduler.schedule(), None)
         return self.manager.on_schedule_end(ScheduleEndContext((), (), [request.req_id]))
 
     def store(self, keys, during_step=lambda: None):

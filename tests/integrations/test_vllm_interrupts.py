@@ -8,7 +8,6 @@ from test_vllm_connector import CHUNK, TOKENS, failing_loads, held_up, model, st
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
-from known_bugs import known_bug, promise
 from poolkv.integrations.vllm.connector._worker import wait_for_transfers
 
 # ruff: noqa: F811
@@ -101,18 +100,15 @@ def test_the_next_step_finds_no_page_that_an_interrupted_one_left_unwritten(star
     assert engine.run(TOKENS[:60]) == 0
 
 
-@known_bug(87)
 def test_a_request_on_two_ranks_goes_on_after_an_interrupted_step(start):
     start(0, ranks=2).run(TOKENS)
     engine = start(3, ranks=2)
     request = add_with_an_unreported_load(engine)
     interrupt_a_step(engine)
-    has_stopped = stops_waiting(engine, request)
-    with promise():
-        assert has_stopped
+    assert stops_waiting(engine, request)
+    engine.drain()
 
 
-@known_bug(87)
 def test_a_request_goes_on_if_the_step_that_orders_its_load_never_reaches_the_worker(start):
     start(0).run(TOKENS)
     engine = start(3)
@@ -125,6 +121,25 @@ def test_a_request_goes_on_if_the_step_that_orders_its_load_never_reaches_the_wo
 
     with mock.patch.object(engine, "_execute", interrupt_a_load), pytest.raises(KeyboardInterrupt):
         engine.step_until(request.is_finished, "its load is ordered")
-    has_stopped = stops_waiting(engine, request)
-    with promise():
-        assert has_stopped
+    assert stops_waiting(engine, request)
+    engine.drain()
+
+
+@either_way
+def test_a_ranks_failure_counts_though_only_an_interrupted_step_told_of_it(start, overlap_steps):
+    """vLLM has counted that rank's report by then, and drops the pages that it named."""
+    start(0, ranks=2).run(TOKENS)
+    engine = start(3, ranks=2, overlap_steps=overlap_steps)
+    first, second = (rank.connector for rank in engine.ranks)
+    with (
+        held_up("load") as is_waiting,
+        mock.patch.object(first._cache, "load", lambda names, *_: [False] * len(names)),
+        mock.patch.object(second._worker, "take_loads", return_value=(set(), set())),
+    ):
+        with mock.patch.object(first._worker, "take_loads", return_value=(set(), set())):
+            request = engine.add(TOKENS, 3)
+            engine.step_until(is_waiting, "its load has begun")
+        first._worker._loads[request.request_id].result()
+        engine._execute(engine.scheduler.schedule())  # Its output is dropped.
+    engine.drain()
+    assert request.num_output_tokens == 3

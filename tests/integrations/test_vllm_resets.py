@@ -85,9 +85,9 @@ def test_a_reset_in_the_callers_process_does_not_wait_for_the_store(start, trans
         start(0).run(TOKENS)
     engine = start(3)
 
-    def refuse_to_wait(transfers, timeout=float("inf")):
-        with promise():  # A lone request may block its step for 10 ms.
-            assert timeout <= 0.01 or all(each.done() for each in transfers)
+    def refuse_to_wait(transfers):
+        with promise():
+            assert all(each.done() for each in transfers)
 
     with held_up(transfer) as is_waiting, mock.patch.object(_worker, "wait", refuse_to_wait):
         engine.add(TOKENS, 3)

@@ -1,5 +1,6 @@
 """What a request waits for, counted in steps, and what the metrics say of it."""
 
+import threading
 from collections import defaultdict
 from concurrent.futures import wait
 from unittest import mock
@@ -20,10 +21,10 @@ from vllm.v1.worker.gpu import kv_connector as runner_side
 
 import poolkv
 from engines import HASTY, PATIENT, frozen
-from harness import PATIENCE, wait_until
+from harness import wait_until
 from poolkv.integrations import _cache
 from poolkv.integrations._cache import BlockCache, Deadline
-from poolkv.integrations.vllm.connector import _lookups, _scheduler
+from poolkv.integrations.vllm.connector import _lookups
 from poolkv.integrations.vllm.connector._metrics import Recorder
 from random_model import prompt
 from vllm_engine import FULL, recurrent, windowed
@@ -117,17 +118,22 @@ def loads_of(rank):
     return rank.connector._worker._loads.values()
 
 
-def test_a_lone_hit_takes_one_empty_step_and_no_other_request_waits_so(start, monkeypatch):
+@pytest.mark.parametrize("call", ["match", "load"])
+def test_no_step_waits_for_the_store_even_for_a_lone_request(start, call):
     start(0).run(TOKENS)
-    engine = start(3)
-    monkeypatch.setattr(_scheduler, "_LONE_WAIT_SECONDS", PATIENCE)
-    request = engine.add(TOKENS, max_tokens=50)
-    engine.step()
-    assert request.request_id in engine.scheduler.finished_recving_kv_req_ids
-    with held_up("match"), mock.patch.object(_scheduler, "wait") as blocking:
-        engine.add(prompt("other", len(TOKENS)))
-        await_answer(engine, request)
-    assert not blocking.called
+    engine, real = start(3), threading.Condition.wait
+
+    def wait_unless_in_a_step(condition, timeout=None):
+        assert threading.current_thread() is not threading.main_thread()
+        return real(condition, timeout)
+
+    with held_up(call) as is_waiting:
+        request = engine.add(TOKENS)
+        engine.step_until(is_waiting, "it has asked the store")
+        with mock.patch.object(threading.Condition, "wait", wait_unless_in_a_step):
+            assert not answers_in(engine)
+    await_answer(engine, request)
+    assert engine.cached_tokens[request.request_id] == ALL
 
 
 def test_a_hit_waits_for_one_step_and_a_miss_for_none(start):

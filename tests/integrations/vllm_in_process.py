@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from unittest import mock
 
@@ -67,6 +68,33 @@ def reset_during_a_load(model: str, transfer: str) -> None:
     while not (replies := engine.llm_engine.step()):
         pass
     assert replies[0].outputs[0].token_ids == tokens
+
+
+def interrupt_a_load(model: str, transfer: str) -> None:
+    """The step that orders it never reaches the worker."""
+    engine = start(model, transfer)
+    _, tokens = generate(engine, "interrupted")
+    assert engine.reset_prefix_cache()
+    steps, core = engine.llm_engine, engine.llm_engine.engine_core.engine_core
+    steps.add_request("held", {"prompt_token_ids": prompt("interrupted", 600)}, SAMPLING)
+    execute, connector = core.model_executor.execute_model, core.scheduler.connector
+    provenance = getattr(connector, "_provenance", None) or connector._scheduler.provenance
+
+    def interrupt(*args: object, **kwargs: object) -> object:
+        if provenance.has_own_loads():
+            raise KeyboardInterrupt
+        return execute(*args, **kwargs)
+
+    with (
+        mock.patch.object(core.model_executor, "execute_model", interrupt),
+        suppress(KeyboardInterrupt),
+    ):
+        while True:
+            assert not steps.step(), "it has loaded nothing"
+    (reply,) = (each for _ in range(20) for each in steps.step())
+    assert reply.outputs[0].token_ids == tokens
+    assert engine.reset_prefix_cache()
+    assert generate(engine, "interrupted") == (512, tokens)
 
 
 def preempt_a_planned_request(model: str, transfer: str, seed: str, reply_file: str) -> None:

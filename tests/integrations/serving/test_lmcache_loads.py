@@ -75,6 +75,20 @@ def test_a_failed_load_is_recomputed_with_the_window_before_it(servers):
     assert later.cached_tokens == 1024
 
 
+def test_a_stalled_load_is_recomputed_in_other_pages(servers, model, lmcache_port):
+    flag, transfer = on_lmcache(lmcache_port)
+    transfer = json.loads(transfer)
+    transfer["kv_connector_extra_config"]["lmcache.mp.heartbeat_interval"] = 5
+    plain, tokens, other = servers[0], prompt("a stalled load", 600), prompt("beside it", 600)
+    with serving(model, [*FLAGS, flag, json.dumps(transfer)]) as (server,):
+        store(server, tokens)
+        with loading(server, tokens, then="finish_load") as (_, answer):
+            answer.result(REQUEST_PATIENCE).check_against(plain.complete(tokens))
+            server.complete(other, 1)
+        server.complete(other).check_against(plain.complete(other))
+        server.finish_saves_and_forget()  # vLLM would refuse if any page were still held.
+
+
 def test_a_reset_of_running_requests_waits_for_a_load_while_others_are_served(servers):
     plain, server = servers
     tokens, other = prompt("during a reset", 600), prompt("meanwhile", 600)
@@ -98,6 +112,13 @@ def test_a_reset_of_running_requests_waits_for_a_load_while_others_are_served(se
 
 def test_running_requests_can_be_reset_during_a_load_in_the_callers_process(model, lmcache_port):
     command = [sys.executable, "-m", "vllm_in_process", "reset_during_a_load", model]
+    subprocess.run(
+        [*command, on_lmcache(lmcache_port)[1]], env=os.environ | ENVIRONMENT, check=True
+    )
+
+
+def test_a_request_goes_on_after_a_ctrl_c_has_cost_it_its_load(model, lmcache_port):
+    command = [sys.executable, "-m", "vllm_in_process", "interrupt_a_load", model]
     subprocess.run(
         [*command, on_lmcache(lmcache_port)[1]], env=os.environ | ENVIRONMENT, check=True
     )

@@ -23,7 +23,8 @@ pytestmark = pytest.mark.timeout(1800)
 def servers(cluster, tmp_path_factory):
     def start(owner):
         model = write_qwen2_5_vl(tmp_path_factory.mktemp("pictures"))
-        return Server(model, *FLAGS, *on_poolkv(owner, **PATIENT), program=FORKING)
+        flags = [*FLAGS, "--trust-request-mm-kwargs", *on_poolkv(owner, **PATIENT)]
+        return Server(model, *flags, program=FORKING)
 
     with ExitStack() as stack:
         started = [stack.enter_context(closing(start(cluster.owners[each]))) for each in (0, 3)]
@@ -60,6 +61,24 @@ def test_a_picture_hits_whatever_the_models_path(servers):
     first.finish_saves_and_forget()
     loaded = chat(second, picture(5))
     assert loaded.cached_tokens == 256 and loaded.tokens == computed.tokens
+
+
+def test_a_videos_frames_are_named_as_they_were_decoded(servers):
+    """vLLM 0.32 leaves the options for images out of its name for such a video."""
+    Image.new("RGBA", (448, 448)).save(clear := io.BytesIO(), "PNG")
+    url = "data:video/jpeg;base64," + ",".join([base64.b64encode(clear.getvalue()).decode()] * 2)
+    content = [{"type": "video_url", "video_url": {"url": url}}]
+
+    def cached_tokens(server, background):
+        body = {"model": "model", "messages": [{"role": "user", "content": content}]}
+        body["media_io_kwargs"] = {"image": {"rgba_background_color": background}}
+        reply = json.loads(server.call("/v1/chat/completions", body | {"max_tokens": 1}))
+        server.finish_saves_and_forget()
+        return (reply["usage"]["prompt_tokens_details"] or {}).get("cached_tokens", 0)
+
+    first, second = servers
+    assert cached_tokens(first, [255, 0, 0]) == cached_tokens(second, [0, 0, 255]) == 0
+    assert cached_tokens(first, [255, 0, 0]) == 256
 
 
 def test_a_picture_of_which_only_the_size_is_sent_fails_alone(servers):

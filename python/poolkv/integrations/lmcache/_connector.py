@@ -32,6 +32,7 @@ from poolkv.integrations._cache import fingerprint
 from poolkv.integrations.lmcache._options import check_options
 from poolkv.integrations.lmcache._transfers import Transfers
 from poolkv.integrations.lmcache.backend import MODEL_PREFIX
+from poolkv.integrations.vllm.connector._lost import LostLoads
 from poolkv.integrations.vllm.connector._messages import RankFormat, Report
 from poolkv.integrations.vllm.connector._provenance import Provenance
 from poolkv.integrations.vllm.connector._recall import PageRecall
@@ -40,6 +41,9 @@ from poolkv.integrations.vllm.connector._saves import Saves
 from poolkv.integrations.vllm.weights.facts import plain
 from poolkv.integrations.vllm.weights.hashes import describe
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
+
+# A request waits for its load for so many of LMCache's `heartbeat_interval`.
+_LOAD_HEARTBEATS = 3
 
 _log = logging.getLogger("vllm.poolkv")
 
@@ -105,6 +109,10 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         self._recall = PageRecall(
             self._watcher, self._provenance, self._saves, self._is_loading, self._end_transfers
         )
+        patience = _LOAD_HEARTBEATS * self.scheduler_adapter._heartbeat_interval
+        self._lost = LostLoads(
+            self._watcher, self._provenance, self._saves, self._end_transfers, patience
+        )
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
         salt = self._salt_of(request)
@@ -144,15 +152,16 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         return super().request_finished(request, block_ids)
 
     def has_pending_push_work(self) -> bool:
-        return not self._saves.is_empty() or self._provenance.is_loading()
+        return not self._saves.is_empty() or self._is_loading()
 
     def has_pending_block_frees(self) -> bool:
         return self._saves.will_free_pages()
 
     def _salt_of(self, request: Any) -> str:
         """Empty for a request that must stay out of LMCache."""
-        # LMCache's keys would not cover a prompt's embeddings.
-        if not self._provenance.is_shared(request) or request.prompt_embeds is not None:
+        if not (self._provenance.is_shared(request) and self._lost.may_load(request)):
+            return ""
+        if request.prompt_embeds is not None:  # LMCache's keys would not cover them.
             return ""
         adapter = self._provenance.adapter_of(request)
         # LMCache writes each input's name over its tokens, of which a chunk may have only one.
@@ -191,10 +200,13 @@ class NamedLMCacheConnector(LMCacheMPConnector):
 
     def _is_loading(self) -> bool:
         """For a request that has ended too, and for one of whose load vLLM has yet to tell us."""
-        return self._provenance.has_own_loads() or self._provenance.is_loading()
+        provenance = self._provenance
+        return provenance.has_own_loads() or provenance.is_loading() or self._lost.holds_pages()
 
     def _end_transfers(self) -> bool:
-        return all(self._watcher.call_workers(_wait_for_transfers))
+        if have_ended := all(self._watcher.call_workers(_wait_for_transfers)):
+            self._lost.on_workers_idle()
+        return have_ended
 
     # In a worker.
 

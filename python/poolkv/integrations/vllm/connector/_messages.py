@@ -41,10 +41,6 @@ class Orders(KVConnectorMetadata):
     loads: dict[str, list[Value]] = field(default_factory=dict)  # By request.
     # Whether vLLM can go on from the pages before one that failed to load.
     keeps_partial_loads: bool = False
-    seconds_to_spare: float = 0  # For which the step may wait for loads.
-    step: int = 0  # The number of the one that carries these orders.
-    steps_ended: int = 0
-    steps_to_report_again: frozenset[int] = frozenset()  # They have ended, but with no output.
 
 
 @dataclass

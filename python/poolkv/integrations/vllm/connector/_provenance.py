@@ -11,6 +11,7 @@ end, since vLLM would read an evicted one from its files again, whatever they ho
 from __future__ import annotations
 
 import logging
+import time
 import uuid
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
@@ -39,7 +40,8 @@ class Provenance:
         self._on_renamed = on_renamed
         self._weights = watcher.name
         self._private: set[str] = set()
-        self._own_loads: set[str] = set()  # Under way.
+        self.own_loads: dict[str, float] = {}
+        """Those under way, and when each began."""
         self._stale_loads: set[str] = set()
         self._dropped_loads: set[str] = set()  # They have lost their pages, and not yet reported.
         self._adapters: dict[int, str] = {}  # The digests of some of those in the workers' slots.
@@ -72,15 +74,16 @@ class Provenance:
         return any(map(self._is_loading, self._scheduler.kv_holding_waiting))
 
     def has_own_loads(self) -> bool:
-        return bool(self._own_loads)
+        return bool(self.own_loads)
 
     def begin_load(self, request: Any) -> bool:
         """False if a reset has taken its pages since vLLM gave them to it."""
-        self._own_loads.add(request.request_id)
+        self.own_loads[request.request_id] = time.monotonic()
         return request.request_id not in self._dropped_loads
 
     def on_loaded(self, request_ids: Collection[str]) -> None:
-        self._own_loads.difference_update(request_ids)
+        for request_id in request_ids:
+            self.own_loads.pop(request_id, None)
         self._dropped_loads.difference_update(request_ids)
         for request_id in self._stale_loads.intersection(request_ids):
             self._stale_loads.remove(request_id)
@@ -91,7 +94,7 @@ class Provenance:
         for request_id, request in self._scheduler.requests.items():
             # vLLM may have given a load its pages, and not yet have told a connector.
             can_only_be_ours = not self._has_other_connectors and self._is_loading(request)
-            if request_id in self._own_loads or can_only_be_ours:
+            if request_id in self.own_loads or can_only_be_ours:
                 self._dropped_loads.add(request_id)
                 self._release(request)
         for request in self._scheduler.kv_holding_waiting:
@@ -122,7 +125,7 @@ class Provenance:
     def forget(self, request_id: str) -> None:
         self._private.discard(request_id)
         self._stale_loads.discard(request_id)
-        if request_id not in self._own_loads:  # No load began, so none will be reported.
+        if request_id not in self.own_loads:  # No load began, so none will be reported.
             self._dropped_loads.discard(request_id)
         holder = self._slot_holders.pop(request_id, None)
         if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:

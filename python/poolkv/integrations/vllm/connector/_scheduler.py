@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import time
 from collections.abc import Collection
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from itertools import filterfalse
 from typing import Any
@@ -19,6 +19,7 @@ from poolkv.integrations.vllm.connector._events import PoolEvents
 from poolkv.integrations.vllm.connector._foreign import ForeignPages
 from poolkv.integrations.vllm.connector._handover import Handovers
 from poolkv.integrations.vllm.connector._lookups import Found, Lookups, Question
+from poolkv.integrations.vllm.connector._lost import LostLoads
 from poolkv.integrations.vllm.connector._messages import Orders, RankFormat, Shard, Value
 from poolkv.integrations.vllm.connector._metrics import Outcome, Recorder
 from poolkv.integrations.vllm.connector._planner import SavePlanner
@@ -33,10 +34,6 @@ from poolkv.integrations.vllm.connector._worker import share_saves, start_saves,
 from poolkv.integrations.vllm.weights.facts import plain
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
 
-# With nothing to compute, vLLM polls by empty steps and sleeps, which ends a wait 2 or 3 ms late.
-# So an engine whose only request waits for the store blocks instead, for at most this long a step.
-_LONE_WAIT_SECONDS = 0.01
-
 _log = logging.getLogger("vllm.poolkv")
 
 
@@ -50,9 +47,7 @@ class _Progress:
     loaded_after: int | None = None  # How often it had been preempted at its last load.
     waiting_since: dict[str, float] = field(default_factory=dict)  # For its lookup, or its load.
 
-    def found(self, timeout: float = 0) -> Found | None:
-        if self.lookup and timeout:
-            wait([self.lookup], timeout)
+    def found(self) -> Found | None:
         return self.lookup.result() if self.lookup and self.lookup.done() else None
 
 
@@ -101,6 +96,7 @@ class SchedulerSide:
             self._recall = PageRecall(
                 watcher, provenance, saves, provenance.has_own_loads, self._end_transfers
             )
+            self._lost = LostLoads(watcher, provenance, saves, self._end_transfers)
             self._planner = SavePlanner(
                 watcher, chunking, saves, self._foreign, self._recall.forbids_transfers
             )
@@ -116,7 +112,7 @@ class SchedulerSide:
         if not self.provenance.is_shared(request):
             return 0
         progress = self._requests.setdefault(request.request_id, _Progress(request))
-        if progress.loaded_after == request.num_preemptions:
+        if progress.loaded_after == request.num_preemptions or not self._lost.may_load(request):
             return 0  # Its load has failed, and the store is not worth another wait.
         if progress.lookup is None or progress.is_admitted:
             self._look_up(progress)
@@ -124,7 +120,7 @@ class SchedulerSide:
         # Even a request that will load nothing waits, to learn which of its chunks to save.
         has_new_chunks = request.num_tokens // size * size > local_tokens
         needs_answer = has_new_chunks or self._waits_for_saves(request)
-        found = progress.found(self._time_to_spare() if needs_answer else 0)
+        found = progress.found()
         if found is None:
             return None if needs_answer else 0
         self._end_wait(progress, "lookup")
@@ -180,12 +176,6 @@ class SchedulerSide:
             _forgo_hits(self._to_compute_whole.pop())
         orders, self._orders = self._orders, Orders()
         orders.keeps_partial_loads = [each.rule for each in self._chunking.groups] == [Everything()]
-        orders.seconds_to_spare = self._time_to_spare()
-        orders.step = self._watcher.quarantine.steps_planned
-        orders.steps_ended = self._watcher.quarantine.steps_ended
-        # vLLM counts the ranks' reports, and might take one that came twice for another rank's.
-        if self._config.parallel_config.world_size == 1:
-            orders.steps_to_report_again = self._watcher.failed_steps
         return orders
 
     def has_transfers(self) -> bool:
@@ -263,13 +253,6 @@ class SchedulerSide:
         progress.lookup = self._lookups.begin(request, self._chunking, self._question(request))
         progress.is_admitted = False
         progress.waiting_since["lookup"] = time.monotonic()
-
-    def _time_to_spare(self) -> float:
-        """Engines that divide a model's experts step together, so none of them has any."""
-        scheduler = self._watcher.scheduler
-        is_alone = not scheduler.running and len(scheduler.requests) == 1
-        has_peers = self._config.parallel_config.data_parallel_size > 1
-        return _LONE_WAIT_SECONDS if is_alone and not has_peers else 0
 
     def _question(self, request: Any) -> Question:
         hashes = self._chunking.hashes(request)

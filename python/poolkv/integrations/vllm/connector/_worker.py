@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import weakref
-from collections import Counter, deque
+from collections import Counter
 from concurrent.futures import Future, wait
 from typing import Any
 
@@ -46,10 +46,6 @@ class WorkerSide:
         self._mover: Mover
         self._loads: dict[str, Future[list[Value]]] = {}
         self._saves: dict[int, Future[list[Value]]] = {}
-        self._step = 0
-        # Until it is known whether the step that told of its end had an output: that step, and the
-        # transfer as it was in one of the two tables above.
-        self._reported: deque[tuple[int, dict[Any, Any], Any, Future[Any]]] = deque()
         self._keeps_partial_loads = False
         self._bad_pages: set[int] = set()
 
@@ -58,13 +54,9 @@ class WorkerSide:
         self._mover = Mover(self._cache, self.shards.layers, self._threads)
 
     def start_loads(self, orders: Orders) -> None:
-        self._step = orders.step
-        self._take_back_lost_reports(orders)
         self._keeps_partial_loads = orders.keeps_partial_loads
         for request_id, values in orders.loads.items():
             self._loads[request_id] = self._mover.load(self.shards.to_load(values))
-        if orders.seconds_to_spare:
-            wait(self._loads.values(), orders.seconds_to_spare)
 
     def start_saves(self, saves: dict[int, list[Value]]) -> None:
         for number, values in saves.items():
@@ -81,7 +73,7 @@ class WorkerSide:
         ended = {request_id for request_id, load in self._loads.items() if load.done()}
         failed = set()
         for request_id in ended:
-            missing = self._take(self._loads, request_id).result()
+            missing = self._loads.pop(request_id).result()
             if self._keeps_partial_loads:
                 self._bad_pages.update(p for each in missing for p in each.pages if p is not None)
             elif missing:
@@ -95,21 +87,9 @@ class WorkerSide:
     def take_report(self) -> Report | None:
         ended = [number for number, save in self._saves.items() if save.done()]
         for number in ended:
-            self._take(self._saves, number)
+            del self._saves[number]
         return Report(Counter(ended)) if ended else None
 
     def close(self) -> None:
         if hasattr(self, "_mover"):  # A start may fail before there are pages.
             self._mover.close()
-
-    def _take(self, table: dict[Any, Any], key: Any) -> Future[Any]:
-        transfer: Future[Any] = table.pop(key)
-        self._reported.append((self._step, table, key, transfer))
-        return transfer
-
-    def _take_back_lost_reports(self, orders: Orders) -> None:
-        """vLLM asks for reports even in a step that raises, and then drops them."""
-        while self._reported and self._reported[0][0] <= orders.steps_ended:
-            step, table, key, transfer = self._reported.popleft()
-            if step in orders.steps_to_report_again:
-                table[key] = transfer

@@ -79,13 +79,13 @@ class Watcher:
         """The images, and the like, that other weights have left in the encoder's cache."""
         self.is_mixed = False
         """Whether other weights have run since the engine's and its connector's last reset."""
-        self.failed_steps: frozenset[int] = frozenset()
-        """Those whose output vLLM has dropped, as the quarantine numbers them."""
+        self.failed_steps = 0
         self.quarantine = Quarantine()
         self.resets = Resets()
         self.before_call: Callable[[], object] = lambda: None
         self.after_check: Callable[[], None] = lambda: None
         self.before_step: Callable[[], None] = lambda: None
+        self.amend_output: Callable[[Any], Any] = lambda output: output
         self.before_reset: Callable[[bool], None] = lambda preempts_all: None
         self.call_workers = executor.collective_rpc
         self._executor = executor
@@ -151,6 +151,7 @@ class Watcher:
 
     def on_failed_step(self) -> None:
         _log.error("a step has failed: poolkv drops all that may have come from it")
+        self.failed_steps += 1
         self._rename(None)
         self._is_suspect = True
 
@@ -199,15 +200,14 @@ class Watcher:
         self._under_way[-1] = self._schedule(*args, **kwargs)
         return self._under_way[-1]
 
-    def _on_output(self, plan: Any, *args: Any, **kwargs: Any) -> Any:
+    def _on_output(self, plan: Any, output: Any, *args: Any, **kwargs: Any) -> Any:
         # A caller in the engine's process may go on after a step has raised, or was interrupted.
         while self._under_way.popleft() is not plan:
-            self.failed_steps |= {self.quarantine.steps_planned - len(self._under_way)}
             self.on_failed_step()
         self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)
         if plan.total_num_scheduled_tokens:
             self._computed_at = time.monotonic()
-        return self._update(plan, *args, **kwargs)
+        return self._update(plan, self.amend_output(output), *args, **kwargs)
 
     def _may_start(self, request: Any) -> bool:
         """Only one that would go on from cached or loaded pages waits for an audit."""
