@@ -55,7 +55,8 @@ Pool::Pool(uint64_t size, Segments segments, SharedMemory index, SharedMemory an
 
 MutableByteSpan Pool::bytes(Extent extent) const {
   if (extent.size == 0) {
-    return {};
+    return segments().front().mapping.bytes().first(
+        0);  // Not null, which memmove may not be given.
   }
   const uint64_t start = extent.offset % kSegmentBytes;
   POOLKV_CHECK(extent.offset + extent.size <= size_ && start + extent.size <= kSegmentBytes);

@@ -1,0 +1,13 @@
+# Sliding an empty value gave memmove a null pointer
+
+**Found** on this round's list of bugs, which names no finder.
+
+**How it showed.** As undefined behaviour only.
+
+**Cause.** `Pool::bytes` gave a null span for an empty extent.
+
+**Fix.** It gives an empty span in the pool, to every caller.
+
+**Test.** `PoolTest.AnEmptyValueHasAnAddressThatMemmoveTakes`.
+
+**Cost.** None.
