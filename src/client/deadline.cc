@@ -13,6 +13,10 @@ constexpr Duration kLongestTimeout = 24h * 365;  // Far from overflowing a Time.
 constexpr Duration kInterruptInterval = 50ms;
 constexpr Duration kLargestMargin = 100ms;
 constexpr Duration kLongestPause = 20ms;
+// A queued call that begins this long after its time has spent its grace in the line. It may copy
+// only a few pages, or each call of a long line would add a step to the lateness of the next.
+constexpr Duration kGraceInLine = 50ms;
+constexpr size_t kBytesAfterGrace = 64 * kKiB;
 
 thread_local const std::function<bool()>* should_stop_thread = nullptr;
 thread_local Time wait_limit_of_thread = Time::max();
@@ -40,6 +44,8 @@ Deadline::Deadline(Timeout timeout) : Deadline(Clock::now(), timeout) {}
 Deadline::Deadline(Time now, Timeout timeout)
     : at_(now + std::clamp(timeout, Duration(), kLongestTimeout)),
       next_interrupt_check_(now + kInterruptInterval),
+      bytes_copied_late_(
+          now - kGraceInLine > wait_limit_of_thread ? kCopyStepBytes - kBytesAfterGrace : 0),
       stopwatch_(now) {}
 
 Duration Deadline::left() const {

@@ -19,6 +19,9 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
   const auto request = std::make_shared<Request>(Request{worker, message, {message.id}});
   const Duration patience = message.unless_saved->patience;
+  if (patience > 0s && message.deadline > context_.now) {
+    request->patience_ends = context_.now + std::min(patience, message.deadline - context_.now);
+  }
   if (patience > 0s && credits_.of(worker).would_wait_beyond(patience, worker, message.sizes)) {
     refuse(*request);
   } else {
@@ -50,13 +53,15 @@ void Reservations::sift(const std::shared_ptr<Request>& request) {
   const std::vector<Digest>& keys = message.unless_saved->keys;
   const Deadline deadline{std::min(message.unless_saved->search_until, message.deadline),
                           request->worker, message.id};
-  const auto try_again = [this, request](bool in_time) {
-    if (!in_time) {
-      request->message.unless_saved->search_until = context_.now;  // It may have been cancelled.
+  Deadline for_twins = deadline;
+  for_twins.at = std::min(deadline.at, request->patience_ends);
+  const auto try_again = [this, request, until = for_twins.at](bool in_time) {
+    if (!in_time && context_.now < until) {
+      request->message.unless_saved->search_until = context_.now;  // It has been cancelled.
     }
     await_credit(request);
   };
-  if (context_.now < deadline.at && twins_.await(keys, deadline, try_again)) {
+  if (context_.now < for_twins.at && twins_.await(keys, for_twins, try_again)) {
     return;
   }
   for (size_t index = 0; index < std::min(keys.size(), message.sizes.size()); ++index) {

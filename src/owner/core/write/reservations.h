@@ -67,6 +67,7 @@ class Reservations {
     size_t open = 0;
     std::vector<Stake> stakes;  // While its keys are sifted, unless that stalls.
     Alarms::Handle watch;
+    Time patience_ends = Time::max();  // From then on it waits for no twin.
   };
 
   void await_credit(const std::shared_ptr<Request>& request);
