@@ -92,3 +92,11 @@ A local hit may take 20 µs. These are the *fastest* of 200 tries (15 for the la
 
 Any check must read every byte, and for a block that alone takes eight times too long, so no faster checksum would do. Values under about 128 KiB
 could be verified in time. But no check at the start protects a view from memory that fails while it is held, and blocks are larger.
+
+## Views of a value that was written in place
+
+ECC does not stop a device's late write, yet trusted views showed its bytes until the scrub came by. An index entry now says whether its value was copied into its room, and a
+client trusts no other view. `test_no_view_of_a_value_that_was_written_in_place_is_trusted` shows it.
+
+Such views cost a checksum on the writer's host, as all do under an owner of 0.2, which does not say. Clients of 0.2 still trust them. An heir checks a kept copy once, and then
+forgets how it was written.

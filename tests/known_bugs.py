@@ -30,6 +30,6 @@ def throughout(holds: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def known_bug(number: int, *, by_a_race: bool = False) -> pytest.MarkDecorator:
+def known_bug(number: int | str, *, by_a_race: bool = False) -> pytest.MarkDecorator:
     """The test must fail inside `promise()`, unless the bug shows only in some runs."""
     return pytest.mark.xfail(reason=f"bug {number}", raises=BrokenPromise, strict=not by_a_race)

@@ -58,6 +58,7 @@ void Index::publish(const IndexEntry& published) {
   entry.checksum = published.checksum;
   entry.has_space = published.space.has_value();
   entry.space = published.space.value_or(protocol::kDefaultNamespace);
+  entry.was_copied = !published.was_in_place;
   entry.next = head.load();
   ++entry.version;
   head = raw(published.slot) + 1;

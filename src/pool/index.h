@@ -36,6 +36,9 @@ class Index {
   std::optional<IndexRead> find(const Digest& key) const;
   // Whether the entry has stayed published, unchanged, ever since it was seen.
   bool still_shows(const IndexRead& read) const;
+  // For a slot that is leased. False if its value was written in place, or if the index cannot
+  // tell.
+  bool shows_as_copied(SlotId slot) const;
   // The epoch of the shard's serving lease, or none if that has run out. Reads the clock.
   Epoch serving_epoch(GroupId shard) const;
   void prefetch(GroupId shard) const;
@@ -81,6 +84,7 @@ struct alignas(64) Index::Entry {
   Link next;
   std::atomic<bool> has_space;  // Not with an owner before release 0.3.
   std::atomic<protocol::NamespaceId> space;
+  std::atomic<bool> was_copied;  // Likewise.
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
 };
@@ -101,7 +105,8 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
                         {entry.offset, entry.size},
                         entry.epoch,
                         entry.checksum,
-                        entry.has_space ? std::optional(entry.space.load()) : std::nullopt},
+                        entry.has_space ? std::optional(entry.space.load()) : std::nullopt,
+                        !entry.was_copied},
                        version};
     }
     link = entry.next;
@@ -111,6 +116,11 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
 
 inline bool Index::still_shows(const IndexRead& read) const {
   return entries_[raw(read.entry.slot)].version == read.version;
+}
+
+inline bool Index::shows_as_copied(SlotId slot) const {
+  const Entry& entry = entries_[raw(slot)];
+  return entry.version % 2 == 1 && entry.was_copied;
 }
 
 inline Epoch Index::serving_epoch(GroupId shard) const {

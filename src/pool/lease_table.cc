@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstddef>
 
 namespace poolkv::pool {
 uint64_t LeaseTable::bytes_for(uint32_t slots) {
+  static_assert(offsetof(Header, writes_end) % alignof(Header) != 0, "it must lie in old padding");
   return sizeof(Header) + (slots + 1) * sizeof(uint64_t);
 }
 
@@ -19,8 +21,35 @@ bool LeaseTable::holds(SlotId slot) const {
   if (raw(slot) >= slots_) {
     return false;  // The worker is a predecessor's, whose pool was smaller.
   }
+  if (counts_[raw(slot)] == 0) {
+    return false;
+  }
+  if (header_->presence == Presence::kDead) {
+    return (counts_[raw(slot)] & kWrite) != 0;
+  }
   // The word is read again, since a claim may have become a view just before the worker closed.
-  return counts_[raw(slot)] != 0 && (!has_closed() || counts_[raw(slot)] % kClaim != 0);
+  return !has_closed() || counts_[raw(slot)] % kClaim != 0;
+}
+
+void LeaseTable::open_write(SlotId slot) {
+  uint32_t end = header_->writes_end;
+  while (end <= raw(slot) && !header_->writes_end.compare_exchange_weak(end, raw(slot) + 1)) {
+  }
+  counts_[raw(slot)] |= kWrite;
+}
+
+void LeaseTable::close_write(SlotId slot) {
+  counts_[raw(slot)] &= ~kWrite;
+}
+
+bool LeaseTable::keep_only_writes() {
+  const uint32_t end = std::min(header_->writes_end.load(), slots_);
+  if (has_departed() || !is_intact() ||
+      std::none_of(counts_, counts_ + end, [](uint64_t word) { return (word & kWrite) != 0; })) {
+    return false;
+  }
+  header_->presence = Presence::kDead;
+  return true;
 }
 
 void LeaseTable::collect_hits(std::vector<SlotId>& slots) {

@@ -32,6 +32,13 @@ class LeaseTable {
   bool close_view(SlotId slot);  // True for the last.
   bool holds(SlotId slot) const;
 
+  // A write lease lasts while the worker's caller has the address of a slot's room, which it may
+  // give to a device. Owners before release 0.3 take it for views.
+  void open_write(SlotId slot);
+  void close_write(SlotId slot);
+  // For a worker that has died: ends all its other leases. False if it had no write lease.
+  bool keep_only_writes();
+
   // The hits that the owner has not collected in time are overwritten.
   void record_hit(SlotId slot);
   void prefetch_hits() const;
@@ -60,12 +67,13 @@ class LeaseTable {
   bool is_intact() const;
 
  private:
-  // A slot's word has its views in the low half, and its claims in the high half.
+  // A slot's word has its views and its write lease in the low half, and its claims in the high.
   static constexpr uint64_t kView = 1;
+  static constexpr uint64_t kWrite = uint64_t{1} << 31;
   static constexpr uint64_t kClaim = uint64_t{1} << 32;
   static constexpr uint32_t kHitsKept = 4096;
 
-  enum class Presence : uint32_t { kExpected, kArrived, kDeparted, kClosed };
+  enum class Presence : uint32_t { kExpected, kArrived, kDeparted, kClosed, kDead };
   struct Header;
 
   bool decide(Presence outcome);
@@ -83,6 +91,7 @@ struct alignas(64) LeaseTable::Header {
   std::atomic<uint32_t> hits_recorded;
   std::array<std::atomic<uint32_t>, kHitsKept> hits;  // A ring of slots plus one.
   ReadHistograms reads;
+  std::atomic<uint32_t> writes_end;  // Every slot that has had a write lease is below it.
 };
 
 inline void LeaseTable::claim(SlotId slot) {

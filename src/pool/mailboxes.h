@@ -17,6 +17,8 @@
 namespace poolkv::pool {
 
 inline constexpr uint32_t kMailboxes = 4096;
+// These come with a worker's admission, so no other worker can keep it from using them.
+inline constexpr uint32_t kFirstMailboxes = 64;
 
 constexpr uint32_t mailbox_of(protocol::RequestId id) {
   return raw(id) % kMailboxes;

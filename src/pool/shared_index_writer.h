@@ -46,6 +46,7 @@ struct IndexEntry {
   Epoch epoch{};  // Workers use the entry only while this is its shard's epoch.
   uint32_t checksum = 0;
   std::optional<protocol::NamespaceId> space;  // The id that it was saved under.
+  bool was_in_place = false;                   // So a worker's device may have its address.
 };
 
 using ClearedIds = std::bitset<protocol::kMaxNamespaces>;

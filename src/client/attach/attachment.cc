@@ -8,14 +8,19 @@
 
 namespace poolkv::client {
 
-Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> periodic_tasks)
-    : segments_(handover.segments.size()),
+Attachment::Attachment(Handover handover, const Attachment* former,
+                       std::shared_ptr<const EventFd> periodic_tasks)
+    : viewed_bytes_(former != nullptr && former->pool_id_ == handover.pool_id
+                        ? former->viewed_bytes_
+                        : std::make_shared<std::atomic<int64_t>>()),
+      segments_(handover.segments.size()),
       limits_{handover.settings.max_value_bytes, handover.pool_bytes,
               protocol::worker_budget(handover.pool_bytes)},
       settings_(handover.settings),
       annex_(std::move(handover.annex)),
       index_(std::move(handover.index)),
       leases_(std::move(handover.leases)),
+      pool_id_(handover.pool_id),
       parts_(segments_.size() + 1) {
   channel_.emplace(std::move(handover.socket), handover.format, std::move(handover.mailboxes),
                    std::move(periodic_tasks));
@@ -24,10 +29,10 @@ Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> periodi
   }
 }
 
-std::shared_ptr<Attachment> Attachment::make(Handover handover,
+std::shared_ptr<Attachment> Attachment::make(Handover handover, const Attachment* former,
                                              std::shared_ptr<const EventFd> periodic_tasks) {
   std::shared_ptr<Attachment> attachment(
-      new Attachment(std::move(handover), std::move(periodic_tasks)));
+      new Attachment(std::move(handover), former, std::move(periodic_tasks)));
   attachment->self_ = attachment;
   return attachment;
 }
@@ -86,15 +91,15 @@ void Attachment::end_part() {
 
 uint64_t Attachment::budget_left(uint64_t overdraft) const {
   const auto budget = static_cast<int64_t>(limits_.budget_bytes);
-  return std::clamp<int64_t>(budget + static_cast<int64_t>(overdraft) - viewed_bytes_, 0, budget);
+  return std::clamp<int64_t>(budget + static_cast<int64_t>(overdraft) - *viewed_bytes_, 0, budget);
 }
 
 bool Attachment::has_locally(const Digest& key) {
-  return pool::is_published(*index_, key, shard_of(key, settings_.shards), annex(), namespace_);
+  return pool::is_published(*index_, key, shard_of(key), annex(), namespace_);
 }
 
 bool Attachment::is_served(const Digest& key) const {
-  return index_->serving_epoch(shard_of(key, settings_.shards)) != Epoch{};
+  return index_->serving_epoch(shard_of(key)) != Epoch{};
 }
 
 Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, const Digest& key) {
@@ -112,17 +117,41 @@ Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, con
   return slot;
 }
 
-Result<Slot> Attachment::with_buffer(Slot slot, ReserveOptions options) {
+Result<Slot> Attachment::with_buffer(Slot slot, ReserveOptions options, Deadline& deadline) {
   if (slot.in_pool_.empty()) {
     return slot;
   }
-  Result<std::shared_ptr<SlotBuffer>> buffer = SlotBuffer::make(slot, options);
+  Result<std::shared_ptr<SlotBuffer>> buffer = SlotBuffer::make(slot, options, deadline);
   if (!buffer) {
     return buffer.error();
   }
   slot.buffer_ = (*buffer)->bytes();
   slot.pages_ = *std::move(buffer);
   return slot;
+}
+
+Result<WriteLease> Attachment::lease_room(const Slot& slot) {
+  // Until the guard ends, the lease table is not closed, and so the room is still reserved.
+  const Result<AttachmentGuard> owner = acquire_owner_of(slot);
+  if (!owner || !(*owner)->segments_[slot.segment_].users.enter()) {
+    return owner ? lost_slot_error() : owner.error();
+  }
+  (*owner)->leases_->open_write(SlotId{slot.slot_});
+  return WriteLease(owner->get(), {SlotId{slot.slot_}, slot.segment_});
+}
+
+void EndWriteLease::operator()(Attachment* attachment) const {
+  attachment->leases_->close_write(slot);
+  attachment->leave_segment(segment);
+}
+
+// The lease ends first, since the owner may give the slot to another thread at once.
+void Attachment::abandon(WriteLease room) {
+  const auto [slot, segment] = room.get_deleter();
+  Attachment* const self = room.release();
+  self->leases_->close_write(slot);
+  self->channel_->abandon(slot);
+  self->leave_segment(segment);
 }
 
 bool Attachment::is_in_place(const Slot& slot) {

@@ -23,6 +23,14 @@ struct LeaveAttachment {
 };
 using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
 
+// Holds one slot's room, as a view does, and keeps the attachment's channel in place.
+struct EndWriteLease {
+  SlotId slot{};
+  size_t segment = 0;
+  void operator()(Attachment* attachment) const;
+};
+using WriteLease = std::unique_ptr<Attachment, EndWriteLease>;
+
 // A share of a SlotBuffer.
 using Buffer = std::shared_ptr<void>;
 
@@ -30,8 +38,9 @@ using Buffer = std::shared_ptr<void>;
 // goes as soon as no view, slot or call is using it.
 class alignas(64) Attachment {
  public:
-  // It keeps itself alive until it is retired and unused.
-  static std::shared_ptr<Attachment> make(Handover handover,
+  // It keeps itself alive until it is retired and unused. `former` is its connection's last, if
+  // any.
+  static std::shared_ptr<Attachment> make(Handover handover, const Attachment* former,
                                           std::shared_ptr<const EventFd> periodic_tasks);
 
   // Empty once retired.
@@ -46,6 +55,7 @@ class alignas(64) Attachment {
   const Limits& limits() const { return limits_; }
   Duration save_wait() const { return annex_->save_wait_of(namespace_); }
   Digest digest(Key key) const { return digest_of(key, settings_.secret); }
+  GroupId shard_of(const Digest& key) const { return poolkv::shard_of(key, settings_.shards); }
   std::string tagged_key(Key name, Key tag) const {
     return poolkv::tagged_key(name, tag, settings_.secret, settings_.shards);
   }
@@ -78,12 +88,17 @@ class alignas(64) Attachment {
   // The insides of View and Slot.
 
   static void release(View& view);
-  static bool is_trusted(const View& view) { return view.attachment_->annex().trusts_memory; }
+  static bool is_trusted(const View& view) {
+    const Attachment& self = *view.attachment_;
+    return self.annex().trusts_memory && self.index_->shows_as_copied(SlotId{view.slot_});
+  }
   static uint32_t checksum_of(const View& view) { return view.checksum_; }
   // Whether the view's bytes should have this checksum. If not, its owner is told.
   static bool verify(const View& view, uint32_t checksum);
   // For a slot that goes to the caller.
-  static Result<Slot> with_buffer(Slot slot, ReserveOptions options);
+  static Result<Slot> with_buffer(Slot slot, ReserveOptions options, Deadline& deadline);
+  static Result<WriteLease> lease_room(const Slot& slot);
+  static void abandon(WriteLease room);
   // Whether the caller can write to its room.
   static bool is_in_place(const Slot& slot);
   static Result<> end_writes_in_place(Slot& slot, Deadline& deadline);
@@ -101,13 +116,15 @@ class alignas(64) Attachment {
 
  private:
   friend struct LeaveAttachment;
+  friend struct EndWriteLease;
 
   struct alignas(64) Segment {
     ClosableRefCount users;  // Its views and slots.
     pool::Mapping mapping;
   };
 
-  Attachment(Handover handover, std::shared_ptr<const EventFd> periodic_tasks);
+  Attachment(Handover handover, const Attachment* former,
+             std::shared_ptr<const EventFd> periodic_tasks);
 
   static SlotBuffer* buffer_of(const Slot& slot) {
     return static_cast<SlotBuffer*>(slot.pages_.get());
@@ -136,8 +153,9 @@ class alignas(64) Attachment {
   static constexpr size_t kLinesForHit = 4;
 
   // A local hit needs everything down to `leases_`, so that is kept together.
-  ClosableRefCount calls_;                 // Guards.
-  std::atomic<int64_t> viewed_bytes_ = 0;  // Each slot counts once, however many views it has.
+  ClosableRefCount calls_;  // Guards.
+  // Each slot counts once, however many views it has. All attachments to one kept pool share it.
+  const std::shared_ptr<std::atomic<int64_t>> viewed_bytes_;
   const ForkGuard fork_guard_;
   protocol::NamespaceId namespace_{};
   std::vector<Segment> segments_;
@@ -147,6 +165,7 @@ class alignas(64) Attachment {
   std::optional<pool::Index> index_;
   std::optional<pool::LeaseTable> leases_;
 
+  const ino_t pool_id_;
   std::atomic<size_t> parts_;  // The segments that are mapped, and the calls as one.
   std::optional<Channel> channel_;
   std::shared_ptr<Attachment> self_;

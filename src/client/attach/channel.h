@@ -82,9 +82,9 @@ class Channel {
   // For a request that has no answer. False if the owner never saw it.
   bool tell(const protocol::WorkerRequest& request, Deadline& deadline);
 
-  // While true, a thread should not start a call when it has another in flight: if all did, none
-  // would get a mailbox.
-  bool is_crowded() const { return mailboxes_in_use_ > pool::kMailboxes / 2; }
+  // While true, a thread should not start a call when it has another in flight: the owner may have
+  // no memory for more than the first mailboxes.
+  bool is_crowded() const { return mailboxes_in_use_ > pool::kFirstMailboxes / 2; }
 
   // These never wait.
   void abandon(SlotId slot);

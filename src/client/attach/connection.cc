@@ -83,7 +83,7 @@ Result<std::shared_ptr<Attachment>> Connection::new_attachment(Deadline& deadlin
   if (!handover) {
     return handover.error();
   }
-  std::shared_ptr<Attachment> attachment = Attachment::make(*std::move(handover), event_);
+  std::shared_ptr<Attachment> attachment = Attachment::make(*std::move(handover), current_, event_);
   if (namespace_name_.empty()) {
     return attachment;
   }

@@ -1,6 +1,7 @@
 #include "client/attach/handshake.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -115,7 +116,7 @@ Result<Mapping> map_file(const Fd& file, size_t place, uint64_t pool_bytes) {
 
 // Each message's files are closed again before the next is awaited.
 Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_bytes,
-                                              Deadline& deadline) {
+                                              Deadline& deadline, ino_t& pool_id) {
   const size_t annex = place_of_annex(pool_bytes);
   std::vector<Mapping> mappings;
   while (mappings.size() < annex) {
@@ -131,6 +132,10 @@ Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_by
       Result<Mapping> mapping = map_file(files[i], mappings.size(), pool_bytes);
       if (!mapping) {
         return mapping.error();
+      }
+      if (struct stat status{};
+          mappings.size() == kFilesBeforeSegments && fstat(files[i].get(), &status) == 0) {
+        pool_id = status.st_ino;
       }
       mappings.push_back(*std::move(mapping));
     }
@@ -192,11 +197,13 @@ Result<Handover> receive_handover(Fd& socket, Time dialled_at, Deadline& deadlin
   if (const Result<> same = check_same_clock(*handshake, dialled_at); !same) {
     return same.error();
   }
-  Result<std::vector<Mapping>> mappings = receive_mappings(socket, handshake->pool_bytes, deadline);
+  ino_t pool_id = 0;
+  auto mappings = receive_mappings(socket, handshake->pool_bytes, deadline, pool_id);
   if (!mappings) {
     return mappings.error();
   }
   Handover handover = assemble(std::move(socket), *handshake, *std::move(mappings));
+  handover.pool_id = pool_id;
   if (const Result<> agreed = agree_on_format(handover); !agreed) {
     return agreed.error();
   }

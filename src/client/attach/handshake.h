@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 #include <vector>
 
@@ -22,7 +24,8 @@ struct Handover {
   pool::Mailboxes mailboxes;
   std::vector<pool::Mapping> segments;  // Read-only.
   std::shared_ptr<const pool::Annex> annex;
-  Format format{};  // Of the requests and replies.
+  Format format{};    // Of the requests and replies.
+  ino_t pool_id = 0;  // The inode of its first segment, which a kept pool keeps.
 };
 
 // Fails at once if nothing listens, and waits for an owner that is still starting.

@@ -42,13 +42,14 @@ bool may_map_a_buffer() {
 
 }  // namespace
 
-Result<std::shared_ptr<SlotBuffer>> SlotBuffer::make(const Slot& slot, ReserveOptions options) {
+Result<std::shared_ptr<SlotBuffer>> SlotBuffer::make(const Slot& slot, ReserveOptions options,
+                                                     Deadline& deadline) {
   if (!may_map_a_buffer()) {
     return too_many_slots_error();
   }
   std::shared_ptr<SlotBuffer> buffer(new SlotBuffer, UnlessInherited());
   const Result<> mapped = options.in_place
-                              ? buffer->map_room(slot)
+                              ? buffer->map_room(slot, deadline)
                               : buffer->map_fresh_pages(Attachment::room_of(slot).size());
   if (!mapped) {
     return mapped.error();
@@ -64,7 +65,7 @@ SlotBuffer::~SlotBuffer() {
   unmap_guarded(mapping_);
   --buffers_of_this_process;
   if (is_in_pool()) {
-    owner_->channel().abandon(*room_);
+    Attachment::abandon(std::move(room_));
   }
 }
 
@@ -77,25 +78,28 @@ Result<> SlotBuffer::map_fresh_pages(size_t bytes) {
   return {};
 }
 
-Result<> SlotBuffer::map_room(const Slot& slot) {
-  Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slot);
+Result<> SlotBuffer::map_room(const Slot& slot, Deadline& deadline) {
+  Result<WriteLease> lease = Attachment::lease_room(slot);
   const ByteSpan room = Attachment::room_of(slot);
   const Result<MappedParts> mapped =
-      owner ? map_again_guarded({&room, 1}, pool::Access::kReadWrite) : owner.error();
+      lease ? map_again_guarded({&room, 1}, pool::Access::kReadWrite) : lease.error();
   if (!mapped) {
     return mapped.error();
   }
   mapping_ = mapped->mapping;
   bytes_ = {mapped->starts[0], room.size()};
-  room_ = Attachment::describe(slot).slot;
-  owner_ = *std::move(owner);
-  pool::map_ahead(bytes_);  // Or each page's first write would fault.
+  began_in_pool_ = true;
+  room_ = *std::move(lease);
+  // Each page for which there is no time faults at its first write.
+  deadline.copy_in_steps(bytes_.size(), [&](size_t offset, size_t length) {
+    pool::map_ahead(bytes_.subspan(offset, length));
+  });
   return {};
 }
 
 void SlotBuffer::unmap_room() {
   unmap_guarded(std::exchange(mapping_, {}));
-  owner_.reset();
+  room_.reset();
 }
 
 Result<> SlotBuffer::copy_out_of_room(Deadline& deadline) {
@@ -109,7 +113,7 @@ Result<> SlotBuffer::copy_out_of_room(Deadline& deadline) {
     return {};
   });
   if (replaced) {
-    owner_.reset();
+    room_.reset();
   }
   return replaced;
 }

@@ -7,12 +7,13 @@ namespace poolkv::client {
 // What the caller of `reserve` writes to: a lone mapping, either of fresh pages or of the slot's
 // own room. Its end unmaps it.
 //
-// While it maps the room, it answers for it. The owner hears that the room is abandoned, or that
-// the client has closed, only when no store can land there any more.
+// While it maps the room, it answers for it. Its write lease ends, and the owner hears that the
+// room is abandoned, only when no store can land there any more.
 class SlotBuffer {
  public:
   // The room must not be empty.
-  static Result<std::shared_ptr<SlotBuffer>> make(const Slot& slot, ReserveOptions options);
+  static Result<std::shared_ptr<SlotBuffer>> make(const Slot& slot, ReserveOptions options,
+                                                  Deadline& deadline);
   // On a thread of its own, since that takes time in proportion to their size.
   static void end_in_background(std::vector<Buffer> buffers);
 
@@ -20,8 +21,8 @@ class SlotBuffer {
   ~SlotBuffer();
 
   MutableByteSpan bytes() const { return bytes_; }
-  bool began_in_pool() const { return room_.has_value(); }
-  bool is_in_pool() const { return owner_ != nullptr; }
+  bool began_in_pool() const { return began_in_pool_; }
+  bool is_in_pool() const { return room_ != nullptr; }
 
   // These leave the room to the slot, as it is now. After the first, the bytes fault. After the
   // second, they are a copy in this process's own pages.
@@ -32,12 +33,12 @@ class SlotBuffer {
   SlotBuffer();
 
   Result<> map_fresh_pages(size_t bytes);
-  Result<> map_room(const Slot& slot);
+  Result<> map_room(const Slot& slot, Deadline& deadline);
 
   MutableByteSpan mapping_;
   MutableByteSpan bytes_;
-  std::optional<SlotId> room_;
-  AttachmentGuard owner_;
+  bool began_in_pool_ = false;
+  WriteLease room_;
 };
 
 }  // namespace poolkv::client

@@ -9,6 +9,9 @@
 namespace poolkv::client {
 namespace {
 
+// Half of the undecided writes to one shard beyond which an owner refuses them.
+constexpr size_t kMostWritesToAShard = 2 * protocol::kMaxBatchKeys;
+
 // For slots whose turn has come after the deadline, so it touches neither room nor buffer.
 void give_up(std::span<Slot> slots, std::span<Result<>> results) {
   std::vector<Buffer> buffers;
@@ -47,18 +50,34 @@ protocol::ChainPosition Commits::position_of(size_t index) const {
           static_cast<uint16_t>(std::min<size_t>(results_.size(), UINT16_MAX))};
 }
 
+bool Commits::would_flood_a_shard(WritesByShard writes) const {
+  for (const InFlight& commit : in_flight_) {
+    if (commit.call.is_answered()) {
+      continue;
+    }
+    for (const auto& [shard, count] : commit.writes) {
+      if ((writes[shard] += count) > kMostWritesToAShard) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 bool Commits::start(Attachment& owner, std::span<Filled> window) {
   protocol::Commit request{.pin = options_.pin, .if_absent = options_.if_absent};
   std::vector<size_t> indexes;
   uint64_t bytes = 0;
+  WritesByShard writes;
   for (Filled& filled : window) {
     request.slots.push_back(Attachment::describe(filled.slot));
     request.slots.back().checksum = filled.checksum;
     request.slots.back().position = position_of(filled.index);
+    ++writes[owner.shard_of(request.slots.back().key)];
     indexes.push_back(filled.index);
     bytes += Attachment::room_of(filled.slot).size();
   }
-  while (owner.channel().is_crowded() && finish_oldest()) {
+  while ((owner.channel().is_crowded() || would_flood_a_shard(writes)) && finish_oldest()) {
   }
   AttachmentGuard guard = owner.acquire();
   std::optional<Call> call =
@@ -73,7 +92,8 @@ bool Commits::start(Attachment& owner, std::span<Filled> window) {
     Attachment::surrender(filled.slot);
   }
   bytes_in_flight_ += bytes;
-  in_flight_.push_back({std::move(guard), *std::move(call), std::move(indexes), bytes});
+  in_flight_.push_back(
+      {std::move(guard), *std::move(call), std::move(indexes), bytes, std::move(writes)});
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "client/attach/attachment.h"
 
@@ -36,13 +37,17 @@ class Commits {
   uint64_t bytes_in_flight() const { return bytes_in_flight_; }
 
  private:
+  using WritesByShard = std::map<GroupId, size_t>;
+
   struct InFlight {
     AttachmentGuard owner;
     Call call;
     std::vector<size_t> indexes;
     uint64_t bytes;
+    WritesByShard writes;
   };
 
+  bool would_flood_a_shard(WritesByShard writes) const;
   protocol::ChainPosition position_of(size_t index) const;
 
   const PutOptions options_;

@@ -271,7 +271,8 @@ std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t
     } else if (auto rooms = reserve_window(**owner, keys, sizes, window, deadline)) {
       for (Room& room : *rooms) {
         results[valid[first++]] =
-            room.slot ? Attachment::with_buffer(*std::move(room.slot), options) : room.slot.error();
+            room.slot ? Attachment::with_buffer(*std::move(room.slot), options, deadline)
+                      : room.slot.error();
       }
     }
   }

@@ -31,7 +31,7 @@ FormerWorkers::Changes FormerWorkers::survey() {
     if ((has_left || worker.leases->has_closed()) && !std::exchange(worker.is_gone, true)) {
       changes.gone.push_back(id);
     }
-    if (has_left) {
+    if (has_left && worker.quarantine.is_over(*worker.leases, Clock::now())) {
       pool_->remove_worker(id);
       worker.leases->free_memory();
       changes.removed.push_back(id);

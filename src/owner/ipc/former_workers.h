@@ -3,6 +3,7 @@
 #include <map>
 
 #include "owner/ipc/peer.h"
+#include "owner/ipc/quarantine.h"
 #include "pool/pool.h"
 
 namespace poolkv::owner {
@@ -29,6 +30,7 @@ class FormerWorkers {
     LocalPeer peer;
     std::shared_ptr<pool::LeaseTable> leases;
     bool is_gone = false;
+    Quarantine quarantine;
   };
 
   pool::Pool* pool_;

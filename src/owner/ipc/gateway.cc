@@ -49,6 +49,8 @@ class SocketGateway final : public Gateway {
   void hang_up(Worker& worker);
   void disown(Worker& worker);
   void report_gone(Worker& worker);
+  void on_death(Worker& worker);
+  void stop_watching(Worker& worker);
   void remove(Worker& worker);
   void remove_those_departed();
   void survey();
@@ -164,7 +166,7 @@ Result<> SocketGateway::attach(Fd& socket) {
   loop_->watch(worker.peer.pidfd.get(), EPOLLIN, [this, &worker](uint32_t) {
     // The loop can wake a handler for nothing, and this must never be a guess.
     if (has_died(worker.peer)) {
-      remove(worker);
+      on_death(worker);
     }
   });
   const std::lock_guard lock(mutex_);
@@ -271,12 +273,23 @@ void SocketGateway::report_gone(Worker& worker) {
   }
 }
 
-void SocketGateway::remove(Worker& worker) {
-  const WorkerId id = worker.id;
+void SocketGateway::stop_watching(Worker& worker) {
   if (worker.socket) {
     close_socket(worker);
   }
-  loop_->unwatch(worker.peer.pidfd.get());
+  if (!worker.quarantine.has_begun()) {
+    loop_->unwatch(worker.peer.pidfd.get());
+  }
+}
+
+void SocketGateway::on_death(Worker& worker) {
+  stop_watching(worker);
+  worker.quarantine.is_over(*worker.leases, Clock::now()) ? remove(worker) : report_gone(worker);
+}
+
+void SocketGateway::remove(Worker& worker) {
+  const WorkerId id = worker.id;
+  stop_watching(worker);
   pool_->remove_worker(id);
   report_gone(worker);
   events_->on_worker_removed(id);
@@ -308,7 +321,8 @@ void SocketGateway::survey() {
   const Time now = Clock::now();
   for (auto next = workers_.begin(); next != workers_.end();) {
     Worker& worker = *(next++)->second;
-    if (worker.leases->has_departed()) {
+    if (worker.leases->has_departed() ||
+        (worker.quarantine.has_begun() && worker.quarantine.is_over(*worker.leases, now))) {
       remove(worker);
       continue;
     }

@@ -6,6 +6,7 @@
 #include "owner/ipc/gateway.h"
 #include "owner/ipc/lease_watch.h"
 #include "owner/ipc/peer.h"
+#include "owner/ipc/quarantine.h"
 #include "owner/ipc/worker_memory.h"
 #include "pool/mailboxes.h"
 #include "pool/pool.h"
@@ -13,8 +14,8 @@
 
 namespace poolkv::owner {
 
-// One attached client. It lasts until its process dies or it says that it has departed, which may
-// be long after its socket has closed.
+// One attached client. It lasts until it says that it has departed, or its process has died and its
+// quarantine is over. That may be long after its socket has closed.
 struct Worker {
   WorkerId id;
   LocalPeer peer;
@@ -25,7 +26,8 @@ struct Worker {
   std::atomic<Format> format = Format::k10;
   bool has_spoken = false;
   LeaseWatch watch;
-  uint32_t mailboxes_charged = WorkerMemory::kFirstMailboxes;
+  Quarantine quarantine;
+  uint32_t mailboxes_charged = pool::kFirstMailboxes;
   bool is_gone = false;  // The core has been told.
   bool is_removed = false;
 };

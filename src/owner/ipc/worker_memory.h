@@ -11,15 +11,14 @@ namespace poolkv::owner {
 // order.
 class WorkerMemory {
  public:
-  // These come with a worker's admission, so no other worker can keep it from using them.
-  static constexpr uint32_t kFirstMailboxes = 64;
-
   explicit WorkerMemory(uint64_t pool_bytes)
       : allowance_(pool::workers_allowance(pool_bytes)),
         table_bytes_(pool::LeaseTable::bytes_for(pool::slot_limit(pool_bytes))) {}
 
-  bool has_room_for_a_worker() const { return used_ + bytes_of(kFirstMailboxes) <= allowance_; }
-  void add_worker() { used_ += bytes_of(kFirstMailboxes); }
+  bool has_room_for_a_worker() const {
+    return used_ + bytes_of(pool::kFirstMailboxes) <= allowance_;
+  }
+  void add_worker() { used_ += bytes_of(pool::kFirstMailboxes); }
   void remove_worker(uint32_t mailboxes) { used_ -= bytes_of(mailboxes); }
 
   // Raises a worker's `mailboxes` to cover this one, if that leaves a quarter for new workers.

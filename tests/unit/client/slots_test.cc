@@ -1,6 +1,9 @@
 // Which bytes of the pool a worker can write to, and when.
+#include <fcntl.h>
+
 #include <fstream>
 
+#include "client/attach/attachment.h"
 #include "client/write/writable_rooms.h"
 #include "unit/client/fixture.h"
 
@@ -83,6 +86,26 @@ TEST_F(Slots, OneInPlaceIsItsRoomUntilItsCommit) {
   EXPECT_TRUE(holds(client_.get("key"), value_));
 }
 
+bool has_its_page(const std::byte* address) {
+  uint64_t entry = 0;
+  const uintptr_t page = reinterpret_cast<uintptr_t>(address) / getpagesize();
+  const Fd file(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  EXPECT_EQ(pread(file.get(), &entry, sizeof entry, static_cast<off_t>(page * sizeof entry)),
+            sizeof entry);
+  return entry >> 63 != 0;
+}
+
+TEST_F(Slots, RoomsAreMappedAheadOnlyWhileThereIsTime) {
+  client::Deadline passed(0s);
+  std::vector<Slot> slots;
+  while (slots.size() * kBlock < 2 * client::kCopyStepBytes) {
+    slots.push_back(*client::Attachment::with_buffer(*client_.reserve("key", kBlock, kPatience),
+                                                     kInPlace, passed));
+  }
+  EXPECT_TRUE(has_its_page(&slots.front().buffer().back()));
+  EXPECT_FALSE(has_its_page(&slots.back().buffer().back()));
+}
+
 TEST_F(Slots, BothKindsAreCommittedTogether) {
   Chain chain("block", 9, 5000);
   chain.blocks[4] = {};
@@ -122,21 +145,18 @@ TEST_F(Slots, AKeptBufferWhoseTurnNeverCameHoldsItsRoom) {
 
 TEST_F(Slots, OneInPlaceHoldsItsRoomAfterItsClientHasClosed) {
   std::optional<Client> writer = *Client::connect(socket_, kPatience);
-  std::optional<Client> witness = *Client::connect(socket_, kPatience);
   std::optional<Slot> slot = filled_in_place(*writer, "key");
-  const Slot copied = *witness->reserve("other", 1, kPatience);
+  const Slot copied = *writer->reserve("other", 1, kPatience);
   writer.reset();
-  witness.reset();
 
-  // The owner looks at the clients in turn, so it has seen the writer by then.
-  ASSERT_TRUE(eventually([&] { return owner_->reserved() < 2; }));
-  EXPECT_EQ(reserved_after_a_call(), 1);
+  ASSERT_TRUE(eventually([&] { return owner_->reserved() == 0; }));
+  EXPECT_EQ(owner_->leased(), 1);
   ASSERT_THAT(client_.put("later", value_, {}, kPatience), IsOk());
   std::ranges::fill(slot->buffer(), std::byte{0});
   EXPECT_TRUE(holds(client_.get("later"), value_));
 
   EXPECT_THAT(slot->commit(), FailsWith(kRefused, "closed"));
-  EXPECT_TRUE(eventually([&] { return owner_->reserved() == 0; }));
+  EXPECT_TRUE(eventually([&] { return owner_->leased() == 0; }));
 }
 
 }  // namespace

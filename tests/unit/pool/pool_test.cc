@@ -70,6 +70,28 @@ TEST(MapAhead, MapsEveryPageWhereverTheMappingStarts) {
   }
 }
 
+TEST_F(PoolTest, AnEmptyValueHasAnAddressThatMemmoveTakes) {
+  const ByteSpan bytes = pool_->bytes({.offset = kPageBytes, .size = 0});
+  EXPECT_TRUE(bytes.empty());
+  EXPECT_NE(bytes.data(), nullptr);
+}
+
+TEST_F(PoolTest, OnlyAWriteLeaseOutlastsItsWorker) {
+  constexpr SlotId kViewed{3};
+  leases_.claim(kViewed);
+  leases_.open_view(kViewed);
+  leases_.open_write(kSlot);
+  leases_.close_write(kSlot);
+  EXPECT_FALSE(leases_.keep_only_writes());
+
+  leases_.open_write(kSlot);
+  leases_.close();
+  EXPECT_TRUE(pool_->is_leased(kSlot));
+  EXPECT_TRUE(leases_.keep_only_writes());
+  EXPECT_TRUE(pool_->is_leased(kSlot));
+  EXPECT_FALSE(pool_->is_leased(kViewed));
+}
+
 TEST_F(PoolTest, AKeptPoolGrowsIntoAnotherSegmentAndLeavesFormerViewsAlone) {
   const Extent last{kPoolBytes - 1, 1};
   pool_->bytes(last)[0] = std::byte{7};

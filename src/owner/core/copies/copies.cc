@@ -194,7 +194,8 @@ void Copies::refresh(Copy& copy) {
     copy.published = true;
     context_.shared_index.publish(
         {copy.value.key, copy.slot, *copy.extent, copy.grant, copy.value.checksum,
-         namespace_of(copy.generation.value_or(protocol::NamespaceGeneration{}))});
+         namespace_of(copy.generation.value_or(protocol::NamespaceGeneration{})),
+         copy.was_filled_in_place});
   }
 }
 
