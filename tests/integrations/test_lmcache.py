@@ -3,6 +3,7 @@
 import argparse
 import json
 import select
+import threading
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from unittest import mock
@@ -10,14 +11,17 @@ from unittest import mock
 import pytest
 import torch
 from lmcache.v1.distributed import storage_manager
-from lmcache.v1.distributed.api import ObjectKey
+from lmcache.v1.distributed.api import MemoryLayoutDesc, ObjectKey
+from lmcache.v1.distributed.config import parse_args
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_config
 from lmcache.v1.memory_management import MemoryFormat, MemoryObjMetadata, TensorMemoryObj
+from lmcache.v1.multiprocess.config import MPServerConfig, P2PConfig
 from lmcache.v1.platform import consume_fd
 
 from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import MIB, PATIENCE, wait_until
+from poolkv.integrations._cache import BlockCache
 
 DIGEST = "0123456789abcdef" * 2
 
@@ -136,6 +140,42 @@ def test_an_adapter_whose_servers_settings_are_not_in_sight_is_refused(cluster):
         pytest.raises(ValueError, match="cannot see how this LMCache server encodes"),
     ):
         storage_manager.StorageManager._build_l2_adapter(mock.MagicMock(), config)
+
+
+def _start_cache_server(socket, mp_config):
+    """In place of LMCache's function of this name, as far as its storage."""
+    spec = json.dumps(documented_config("lmcache", socket, **PATIENT))
+    flags = ["--l1-size-gb", "0.1", "--eviction-policy", "LRU", "--l2-adapter", spec]
+    return storage_manager.StorageManager(parse_args(flags))
+
+
+def test_a_server_that_takes_chunks_from_peers_is_refused(cluster):
+    config = MPServerConfig(p2p_config=P2PConfig(advertise_url="127.0.0.1:1"))
+    with pytest.raises(ValueError, match="from its peers"):
+        _start_cache_server(cluster.owners[0].socket, config).close()
+
+
+@pytest.mark.parametrize("call", ["clear", "delete_l1_keys"])
+def test_force_frees_no_memory_that_a_save_has_yet_to_read(cluster, key, call):
+    keys, began, may_go = chunk_keys(1, key), threading.Event(), threading.Event()
+    layout = MemoryLayoutDesc([torch.Size([1024])], [torch.float32])
+
+    def save(*_):
+        began.set()
+        return [may_go.wait(PATIENCE)]
+
+    with (
+        mock.patch.object(BlockCache, "save", save),
+        closing(_start_cache_server(cluster.owners[0].socket, MPServerConfig())) as storage,
+    ):
+        (chunk,) = storage.reserve_write(keys, layout).values()
+        address = chunk.data_ptr
+        storage.finish_write(keys, dict.fromkeys(keys, storage._l1_managers[0].l1_manager_id))
+        assert began.wait(PATIENCE)
+        getattr(storage, call)(*([] if call == "clear" else [keys]), force=True)
+        (other,) = storage.reserve_write(chunk_keys(1, "other"), layout).values()
+        may_go.set()
+        assert other.data_ptr != address
 
 
 def test_the_largest_chunks(start_cluster, adapter):

@@ -61,6 +61,14 @@ def test_images_of_which_only_the_size_is_shown_keep_their_own_names(start, sign
         assert engine.run(TOKENS, mm_features=outline("cat")) == ALL
 
 
+def test_an_input_stays_as_it_was_named_if_its_caller_reuses_the_buffer(start):
+    engine, buffer = start(0), CAT.clone()
+    (named,) = engine.add(TOKENS, **image("cat", buffer)).mm_features
+    buffer += 1
+    assert torch.equal(named.data["pixel_values"].data, CAT)
+    engine.drain()
+
+
 def test_no_block_of_an_earlier_epoch_is_loaded(start, monkeypatch):
     start(0).run(TOKENS)
     monkeypatch.setattr(facts, "KEY_EPOCH", facts.KEY_EPOCH + 1)

@@ -75,6 +75,14 @@ def test_a_failed_load_is_recomputed_with_the_window_before_it(servers):
     assert later.cached_tokens == 1024
 
 
+@pytest.mark.parametrize(("limit", "stored"), [(256, 256), (256.0, 256), ("256", 0), (-1, 0)])
+def test_a_requests_limit_on_its_stores_ends_no_server(servers, limit, stored):
+    server, tokens = servers[1], prompt(repr(limit), 600)
+    server.complete(tokens, 1, kv_transfer_params={"lmcache.max_offload_tokens": limit})
+    server.finish_saves_and_forget()
+    assert server.complete(tokens, 1).cached_tokens == stored
+
+
 def test_a_stalled_load_is_recomputed_in_other_pages(servers, model, lmcache_port):
     flag, transfer = on_lmcache(lmcache_port)
     transfer = json.loads(transfer)

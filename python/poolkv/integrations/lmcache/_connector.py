@@ -11,6 +11,7 @@ under it. So it only loads by itself, and stores what has passed the watcher's q
 from __future__ import annotations
 
 import logging
+import sys
 import uuid
 from collections import Counter
 from dataclasses import dataclass
@@ -156,6 +157,14 @@ class NamedLMCacheConnector(LMCacheMPConnector):
 
     def has_pending_block_frees(self) -> bool:
         return self._saves.will_free_pages()
+
+    def _get_or_create_request_tracker(self, request: Any) -> Any:
+        """LMCache takes a request's limit on its stores as the client has written it."""
+        tracker = super()._get_or_create_request_tracker(request)
+        if (limit := tracker.max_offload_tokens) is not None:
+            is_count = isinstance(limit, int | float) and limit >= 0
+            tracker.max_offload_tokens = int(min(limit, sys.maxsize)) if is_count else 0
+        return tracker
 
     def _salt_of(self, request: Any) -> str:
         """Empty for a request that must stay out of LMCache."""

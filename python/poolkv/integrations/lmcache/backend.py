@@ -12,7 +12,7 @@ from typing import Any
 from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations._jobs import Jobs
 from poolkv.integrations._versions import KEY_EPOCH, require_known_version
-from poolkv.integrations.lmcache._server import server_facts
+from poolkv.integrations.lmcache._server import protect_chunks_in_transfer, server_facts
 
 # Marks the model's name in the keys of our connector for vLLM. No request could, as with a salt.
 MODEL_PREFIX = "poolkv:"
@@ -36,6 +36,7 @@ class PoolKVConnector:
         self._takes_any_key = benchmark
         self._has_refused = False
         self._prefix = f"lmcache/{fingerprint([KEY_EPOCH, server_facts()])}/"
+        protect_chunks_in_transfer()
         self._cache = BlockCache(**settings)
         self._jobs: Jobs[tuple[int, bool]] = Jobs(threads, self._cache.has_credit)
         self._ids = itertools.count(1)

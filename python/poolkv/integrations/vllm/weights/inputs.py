@@ -6,6 +6,7 @@ and those of the request's options that vLLM knows to matter. Neither says what 
 
 from __future__ import annotations
 
+import copy
 import hashlib
 from collections.abc import Iterator
 from dataclasses import replace
@@ -14,6 +15,7 @@ from typing import Any
 import torch
 import vllm
 from vllm.distributed.ec_transfer.ec_connector.utils import PlaceholderMetadataResolver
+from vllm.utils.jsontree import json_map_leaves
 
 from poolkv.integrations.vllm.weights.hashes import rehash
 
@@ -43,6 +45,8 @@ class InputNames:
             return f"absent:{feature.identifier}"
         # vLLM's cache gives each later turn of a chat the same object.
         if not hasattr(item, "poolkv_digest"):
+            for field in item.values():  # In its caller's process, they may be the caller's own.
+                field.data = json_map_leaves(_copy_of, field.data)
             item.poolkv_digest = _digest(sorted(item.get_data().items()))
         name = _digest([feature.modality, item.poolkv_digest, feature.mm_position.is_embed])
         # vLLM's renderer counts whatever stays on the CPU as layout, too.
@@ -56,6 +60,10 @@ class InputNames:
             return False
         given = {name for name, each in feature.data.items() if each.data is not None}
         return not given <= self._layout_fields(feature.modality)
+
+
+def _copy_of(value: Any) -> Any:
+    return value.clone() if isinstance(value, torch.Tensor) else copy.copy(value)
 
 
 def _digest(value: object) -> str:
