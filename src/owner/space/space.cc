@@ -4,11 +4,15 @@
 
 #include "base/check.h"
 #include "owner/space/tuning.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::owner {
 namespace {
 
 using Obstacle = Compactor::Obstacle;
+
+// A quarter of the slots that a pool has to spare. Half are left for copies that have no room yet.
+constexpr size_t kSlotsWhileEvicting = pool::slot_limit(0) / 4;
 
 bool can_be_victim(const Block& block) {
   return block.state == BlockState::kSaved && block.queue == Queue::kNone;
@@ -21,13 +25,20 @@ int64_t charge_of(const Block& block) {
 }  // namespace
 
 Space::Space(uint64_t pool_bytes, BlockUsage& usage)
-    : blocks_(pool_bytes, usage), headroom_(pool_bytes) {}
+    : blocks_(pool_bytes, usage), headroom_(pool_bytes), most_blocks_(most_blocks(pool_bytes)) {}
+
+size_t Space::most_blocks(uint64_t pool_bytes) {
+  return pool_bytes / pool::smallest_block(pool_bytes) + kSlotsWhileEvicting;
+}
 
 // ---- Allocation.
 
 std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now) {
   POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
   const uint32_t needed = footprint(size);
+  if (!find_slot()) {
+    return std::nullopt;
+  }
   for (size_t tries = 0; tries < kMostTries; ++tries) {
     const std::optional<uint64_t> offset = choose_place(needed, state);
     if (offset && blocks_.drop_spares({*offset, *offset + needed})) {
@@ -50,6 +61,14 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
     }
   }
   return std::nullopt;
+}
+
+bool Space::find_slot() {
+  const std::optional<SlotId> spare = blocks_.front(Queue::kSpare);
+  if (spare && blocks_.count() >= most_blocks_) {
+    std::ignore = blocks_.drop_spares(blocks_[*spare].range());
+  }
+  return blocks_.count() < most_blocks_ + kSlotsWhileEvicting;
 }
 
 void Space::restore(SlotId slot, Extent extent, uint64_t next, BlockState state) {
@@ -273,7 +292,8 @@ int64_t Space::surplus() const {
 }
 
 bool Space::is_short() const {
-  if (surplus() < 0) {
+  const size_t going = blocks_.total(Queue::kAsked).count + blocks_.total(Queue::kSpare).count;
+  if (surplus() < 0 || blocks_.count() - going > most_blocks_) {
     return true;
   }
   // There are bytes enough, but not where or how they are wanted.

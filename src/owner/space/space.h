@@ -44,6 +44,9 @@ struct Demand {
 class Space {
  public:
   Space(uint64_t pool_bytes, BlockUsage& usage);
+  // Beyond these it evicts for want of slots. Only a pool that has grown comes to that, since its
+  // kept blocks may be smaller than its smallest.
+  static size_t most_blocks(uint64_t pool_bytes);
 
   uint32_t footprint(uint32_t size) const { return blocks_.layout().footprint(size); }
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
@@ -87,6 +90,7 @@ class Space {
   EvictionPolicy& policy() { return policy_; }
 
  private:
+  bool find_slot();
   std::optional<uint64_t> choose_place(uint64_t size, BlockState state) const;
   bool would_starve_fetches(uint64_t size) const;
 
@@ -115,6 +119,7 @@ class Space {
   Blocks blocks_;
   EvictionPolicy policy_;
   Headroom headroom_;
+  size_t most_blocks_;
   Compactor compactor_{blocks_};
   Slider slider_{blocks_};
   Demand demand_;

@@ -48,6 +48,20 @@ TEST(Space, EmptyValuesNeverOutnumberTheSlots) {
   EXPECT_LT(pool.entries().size(), pool::slot_limit(kMiB));
 }
 
+TEST(Space, NorDoTheBlocksOfAPoolThatHasGrown) {
+  constexpr uint64_t kGrown = 1100 * kMiB;
+  constexpr uint64_t kKept = 130'000;
+  TestPool pool(kGrown);
+  pool.inherit_pages(kKept);
+  fill(pool, 35'000, 4 * kKiB, BlockState::kCached);
+  EXPECT_LT(pool.entries().size(), pool::slot_limit(kGrown));
+  EXPECT_EQ(pool.space().count(BlockState::kSaved), kKept) << "cached copies go first";
+
+  fill(pool, 35'000, 4 * kKiB, BlockState::kSaved);
+  EXPECT_LT(pool.entries().size(), pool::slot_limit(kGrown));
+  EXPECT_GT(pool.space().count(BlockState::kSaved), kKept);
+}
+
 TEST(Space, TheLargestValueFitsAmongTheSmallest) {
   TestPool pool(160 * kMiB);
   fill(pool, 50000, 4 * kKiB, BlockState::kSaved);

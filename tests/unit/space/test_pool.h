@@ -74,6 +74,19 @@ class TestPool : public BlockUsage {
     return slot;
   }
 
+  // As an heir finds them: one page each, with none between.
+  void inherit_pages(uint64_t count) {
+    for (uint64_t offset = 0; offset < count * pool::kPageBytes; offset += pool::kPageBytes) {
+      const SlotId slot = std::exchange(next_slot_, successor(next_slot_));
+      const Extent extent{offset, pool::kPageBytes};
+      const uint64_t next = raw(next_slot_) < count ? offset + pool::kPageBytes : UINT64_MAX;
+      space_.restore(slot, extent, next, BlockState::kPending);
+      claim(extent);
+      entries_[slot] = {extent, BlockState::kSaved};
+      space_.save(slot, origin, now_);
+    }
+  }
+
   void remove(SlotId slot) {
     space_.release(slot);
     forget(slot);

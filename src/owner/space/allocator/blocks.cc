@@ -107,6 +107,7 @@ void Blocks::count(const Block& block, int64_t sign) {
     total->value_bytes += sign * block.size;
     total->bytes += bytes;
   }
+  count_ += sign;
   const bool is_kept = block.state == BlockState::kSaved || block.state == BlockState::kPinned;
   own_bytes_ += block.is_own && is_kept ? bytes : 0;
 }

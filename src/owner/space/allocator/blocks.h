@@ -76,6 +76,7 @@ class Blocks {
 
   const Total& total(BlockState state) const { return by_state_[raw(state)]; }
   const Total& total(Queue queue) const { return by_queue_[raw(queue)]; }
+  size_t count() const { return count_; }
   uint64_t own_bytes() const { return own_bytes_; }
   const Layout& layout() const { return layout_; }
   Layout& layout() { return layout_; }
@@ -94,6 +95,7 @@ class Blocks {
   SlotQueues queues_{kQueues};
   std::array<Total, kStates> by_state_{};
   std::array<Total, kQueues> by_queue_{};
+  size_t count_ = 0;
   uint64_t own_bytes_ = 0;
 };
 
