@@ -22,6 +22,7 @@ add_library(poolkv_master_core STATIC
   shard_state/record_table.cc
   shard_leader/repair_targets.cc
   shard_leader/repairer.cc
+  shard_leader/rescues.cc
   membership/order_checks.cc
   membership/owner_links.cc
   quotas/pin_ledger.cc

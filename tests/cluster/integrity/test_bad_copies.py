@@ -18,6 +18,7 @@ from harness import (
     spoil,
     wait_until,
 )
+from reboots import Start
 
 VALUE = payload("value", MIB)
 
@@ -213,7 +214,8 @@ def test_a_value_with_no_good_copy_is_reported_lost_and_no_older_one_comes_back(
 
     with cluster.following_events() as events:
         (holder,) = holders_of(cluster, stores[0], "key")
-        spoil(cluster.owners[holder], stores[holder], "key")
+        for host in (1 - holder, holder):  # The cache too, or it would save the value.
+            spoil(cluster.owners[host], stores[host], "key")
         wait_until(lambda: kinds(events) == ["loss"], "the loss is reported")
 
     assert [store.where("key") for store in stores] == [None, None]
@@ -243,3 +245,26 @@ def test_a_put_whose_bytes_change_before_they_are_copied_is_refused(start_cluste
             put.result()
 
     assert read(store, "key") == b"before"
+
+
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_a_cache_saves_a_value_whose_saved_copies_are_all_bad(
+    start_cluster: Start, replicas: int
+) -> None:
+    cluster = start_cluster(masters=1, owners=replicas + 1, replicas=replicas)
+    restart_owners(cluster, scrub_rate="0")
+    stores = cluster.connect_to_all()
+    put_eventually(stores[0], "key", VALUE, pin=True)
+    holders = holders_of(cluster, stores[0], "key")
+    assert all(read(store, "key") == VALUE for store in stores)
+    for holder in holders:
+        spoil(cluster.owners[holder], stores[holder], "key")
+
+    def are_all_found() -> bool:
+        with suppress(poolkv.Error):
+            stores[0].save(["key"], [payload("another", MIB)], timeout=0.2)
+        return all(metric(cluster.owners[holder], "disowned_copies_total") for holder in holders)
+
+    wait_until(are_all_found, "every saved copy is disowned")
+    cluster.tool("wait")
+    assert all(read(store, "key") == VALUE for store in stores)

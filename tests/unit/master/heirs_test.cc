@@ -130,6 +130,20 @@ TEST_F(HeirsTest, EveryRunOfACrashLoopIsAwaited) {
   EXPECT_TRUE(reclaims(latest_["b"]));
 }
 
+TEST_F(HeirsTest, SoIsOneInTheMiddleOfALongerLoop) {
+  root_.raise_format(Format::k12);
+  EXPECT_TRUE(reclaims(start("a", kPoolOfA)));
+  EXPECT_TRUE(reclaims(start("b", kPoolOfB)));
+  for (size_t run = 0; run < 2 * kMostAwaitedRuns; ++run) {
+    start("a", kPoolOfA);
+    start("b", kPoolOfB);
+  }
+  ASSERT_FALSE(is_lost());
+  EXPECT_TRUE(reclaims(latest_["b"]));
+  EXPECT_TRUE(reclaims(latest_["a"]));
+  EXPECT_FALSE(shard_.roster().is_degraded(holders()));
+}
+
 TEST_F(HeirsTest, CopiesStayOnDistinctMachines) {
   const Incarnation heir = start("a", kPoolOfA);
   start("b", PoolId{});

@@ -31,6 +31,10 @@ Roster roster_of(const auto& root) {
       for (const Incarnation predecessor : member.pool->awaited) {
         roster.awaited->push_back({predecessor, member.incarnation});
       }
+      if (const std::vector<Incarnation>& runs = member.pool->awaited;
+          runs.size() == kMostAwaitedRuns && *roster.format >= Format::k12) {
+        roster.unlisted->push_back({runs[0], runs[1], member.incarnation});
+      }
     }
   }
   std::ranges::sort(roster.entries, {}, &Roster::Entry::incarnation);

@@ -6,7 +6,8 @@
 
 namespace poolkv::master {
 
-// Each run of a crash loop may have reclaimed something, so each is awaited, up to this many.
+// Each run of a crash loop may have reclaimed something, so each is awaited. So many are listed,
+// and for the rest see Roster::Unlisted.
 inline constexpr size_t kMostAwaitedRuns = 256;
 
 // For the run that registers with `pool` in the place of `predecessor`.

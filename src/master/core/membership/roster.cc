@@ -73,8 +73,15 @@ bool Roster::is_shutting_down(Incarnation owner) const {
 
 std::optional<Incarnation> Roster::heir_of(Incarnation owner) const {
   const auto found = std::ranges::lower_bound(*awaited, owner, {}, &Awaited::incarnation);
-  return found != awaited->end() && found->incarnation == owner ? std::optional(found->heir)
-                                                                : std::nullopt;
+  if (found != awaited->end() && found->incarnation == owner) {
+    return found->heir;
+  }
+  for (const Unlisted& runs : *unlisted) {
+    if (runs.may_have(owner) && is_fenced(owner)) {
+      return runs.heir;
+    }
+  }
+  return std::nullopt;
 }
 
 const Roster::Entry* Roster::keeper_of(Incarnation holder) const {
@@ -130,6 +137,11 @@ bool Roster::is_lost(const Holders& holders) const {
   return std::ranges::all_of(named(holders), [&](Incarnation owner) { return is_gone(owner); });
 }
 
+bool Roster::is_last_holder(const Holders& holders, Incarnation holder) const {
+  const auto has_none = [&](Incarnation one) { return one == holder || is_gone(one); };
+  return names(holders, holder) && std::ranges::all_of(named(holders), has_none);
+}
+
 bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnation owner) const {
   const Entry* newcomer = find(owner);
   if (newcomer == nullptr || names(holders, owner) || !names(holders, replaces)) {
@@ -149,6 +161,16 @@ std::optional<Incarnation> Roster::place_of_heir(const Holders& holders, Incarna
     const bool is_own =
         enforced(Safeguard::kReclaimOwnPlace) ? heir_of(holder) == heir : is_fenced(holder);
     if (is_own) {
+      return holder;
+    }
+  }
+  // Several crash loops may span one run.
+  for (const Incarnation holder : named(holders)) {
+    const auto may_be_own = [&](const Unlisted& runs) {
+      return runs.heir == heir && runs.may_have(holder);
+    };
+    if (std::ranges::any_of(*unlisted, may_be_own) && is_fenced(holder) &&
+        !std::ranges::binary_search(*awaited, holder, {}, &Awaited::incarnation)) {
       return holder;
     }
   }

@@ -31,6 +31,16 @@ struct Roster {
     friend bool operator==(const Awaited&, const Awaited&) = default;
   };
 
+  // Any fenced incarnation between two may be a run of the heir's crash loop, and so is awaited.
+  struct Unlisted {
+    Incarnation after{};
+    Incarnation before{};
+    Incarnation heir{};
+
+    bool may_have(Incarnation run) const { return after < run && run < before; }
+    friend bool operator==(const Unlisted&, const Unlisted&) = default;
+  };
+
   struct Namespace {
     LogIndex cleared_at{};  // When this rises, the shard clears it.
     uint32_t removals = 0;
@@ -46,6 +56,7 @@ struct Roster {
   Since<Format::k11, protocol::ZoneId> oversized_zone;
   Since<Format::k11, std::vector<Awaited>> awaited;       // In order.
   Since<Format::k11, std::vector<Namespace>> namespaces;  // By id, up to the last that was cleared.
+  Since<Format::k12, std::vector<Unlisted>> unlisted;
 
   // Of two rosters of one version, the one that leaves out fewer newcomers is the later.
   using Rank = std::pair<LogIndex, Incarnation>;
@@ -80,6 +91,8 @@ struct Roster {
   bool is_doubled(const protocol::Holders& holders, Incarnation holder) const;
   bool is_degraded(const protocol::Holders& holders) const;  // Not every copy is usable.
   bool is_lost(const protocol::Holders& holders) const;      // Every holder is gone.
+  // Whether it is among them, and every other is gone.
+  bool is_last_holder(const protocol::Holders& holders, Incarnation holder) const;
   // Whether `owner` in the place of `replaces` would leave the holders on distinct machines.
   bool can_replace(const protocol::Holders& holders, Incarnation replaces, Incarnation owner) const;
   // The holder whose copy `heir` has inherited.

@@ -50,6 +50,16 @@ void Grants::forget(const Digest& key, WriteId value, Incarnation owner) {
   }
 }
 
+Grants::Owners Grants::caches(const Digest& key) {
+  const auto entry = table_of(key).find(key);
+  Owners owners = entry != table_of(key).end() ? entry->second.caches : Owners{};
+  if (const auto former = former_holders_of(key).find(key);
+      former != former_holders_of(key).end()) {
+    owners.insert(owners.end(), former->second.begin(), former->second.end());
+  }
+  return owners;
+}
+
 Grants::Owners Grants::take(const Digest& key) {
   auto entry = table_of(key).extract(key);
   Owners owners = entry ? std::move(entry.mapped().caches) : Owners{};

@@ -23,6 +23,7 @@ class Grants {
   void keep_former_holder(const Digest& key, Incarnation owner);
   // Does nothing if the key has another value by now.
   void forget(const Digest& key, WriteId value, Incarnation owner);
+  Owners caches(const Digest& key);  // With the former holders, which may be.
   Owners take(const Digest& key);
   void prefetch(const Digest& key) { table_of(key).prefetch(key); }
 

@@ -88,7 +88,11 @@ void ShardLeader::on_request(const Route& route, const ShardRequest& request,
       },
       [&](const protocol::Put& body) { put(body); },
       [&](const protocol::Evict& body) { evict(owner, body, now); },
-      [&](const protocol::Decline& decline) { repairer_.on_declined(decline.key, now); },
+      [&](const protocol::Decline& decline) {
+        repairer_.on_declined(decline.key, now);
+        rescues_.on_declined(decline.key, owner, now);
+      },
+      [&](const protocol::Disown& disown) { rescues_.on_disown(disown, now); },
       [&](const protocol::Confirm& confirm) {
         leases_.confirm(owner, confirm.revocations, cleared_);
         clear_debts(now);
@@ -294,6 +298,7 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
     ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
   }
   repairer_.on_applied(key, effect, now);
+  rescues_.on_applied(effect, now);
   if (effect.record_changed) {
     shortfall_.on_record_changed(key);
   }
@@ -379,6 +384,7 @@ void ShardLeader::do_periodic_tasks(Time passed, Time now) {
   if (settling_.due(now)) {
     shortfall_.step(now);
     resume_waiting_claims();
+    rescues_.step(now);
     repairer_.review_owners(now);
     if (const std::optional<Settle> settle = revocations_.progress(now)) {
       proposals_.add(*settle);

@@ -6,6 +6,7 @@
 #include "master/core/shard_leader/grants.h"
 #include "master/core/shard_leader/recent_touches.h"
 #include "master/core/shard_leader/repairer.h"
+#include "master/core/shard_leader/rescues.h"
 #include "master/core/shard_leader/revocation_tracker.h"
 #include "master/core/shard_leader/shortfall.h"
 #include "master/core/shard_leader/sweeper.h"
@@ -97,6 +98,8 @@ class ShardLeader {
   RevocationTracker revocations_;
   Shortfall shortfall_;
   Repairer repairer_;
+  Rescues rescues_{state_, leases_, grants_,
+                   [this](const protocol::Disown& disown) { propose_now(disown); }};
   RecentTouches touches_;
   TouchRuns touch_runs_{state_.roster(), leases_};
   Sweeper sweeper_;
