@@ -5,6 +5,7 @@ add_library(poolkv_owner_core STATIC
   copies/copies.cc
   copies/copy_table.cc
   copies/evictor.cc
+  copies/slide.cc
   copies/inheritance.cc
   copies/kept_line.cc
   copies/tiered_copies.cc

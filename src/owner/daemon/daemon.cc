@@ -366,7 +366,7 @@ void Daemon::start_move(const Move& move) {
 }
 
 void Daemon::slide(Extent from, Extent to) {
-  std::memmove(pool_.bytes(to).data(), pool_.bytes(from).data(), from.size);
+  parts_.kept->slide(from, to);
 }
 
 void Daemon::start_checks(const std::vector<Check>& checks) {

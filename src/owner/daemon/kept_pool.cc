@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/codec.h"
+#include "owner/space/space.h"
 #include "pool/handover.h"
 #include "protocol/timing.h"
 #include "service/units.h"
@@ -64,9 +65,10 @@ Duration longest_transfer_lease(const CopyTable& table) {
 
 // A larger pool can have fewer slots, since its smallest block is larger.
 bool has_every_slot(uint64_t pool_bytes, const CopyTable& table) {
-  return std::ranges::all_of(table.found(), [&](const CopyTable::Entry& entry) {
-    return raw(entry.slot) < pool::slot_limit(pool_bytes);
-  });
+  return table.found().size() <= Space::most_blocks(pool_bytes) &&
+         std::ranges::all_of(table.found(), [&](const CopyTable::Entry& entry) {
+           return raw(entry.slot) < pool::slot_limit(pool_bytes);
+         });
 }
 
 }  // namespace
@@ -145,7 +147,7 @@ Result<> KeptPool::take_over(const Options& options) {
   former_hits_end_ = last_words().index_is_void ? Time{} : now + protocol::kServingLease;
   former_transfers_end_ = now + longest_transfer_lease(table_);
   uint64_t bytes = options.pool_bytes;
-  if (!has_every_slot(bytes, table_)) {
+  if (bytes > table_.pool_bytes() && !has_every_slot(bytes, table_)) {
     bytes = table_.pool_bytes();
     spdlog::warn(
         "the kept pool stays at {}, since one of {} has too few slots for its small values; give a "
@@ -157,6 +159,8 @@ Result<> KeptPool::take_over(const Options& options) {
     return pool.error();
   }
   pool_ = *std::move(pool);
+  finish_slide(
+      last_words().slide, [this](Extent part) { return pool_->bytes(part); }, table_);
   if (Result<> taken = take_over_workers(); !taken) {
     return taken;
   }
@@ -224,6 +228,11 @@ Environment KeptPool::environment(Host& host, transfer::Transport& transport, Dr
           .former_hits_end = former_hits_end_,
           .former_transfers_end = former_transfers_end_,
           .drive = drive};
+}
+
+void KeptPool::slide(Extent from, Extent to) {
+  slide_down(
+      last_words().slide, [this](Extent part) { return pool_->bytes(part); }, from, to.offset);
 }
 
 void KeptPool::add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases) {

@@ -20,6 +20,7 @@ class KeptPool {
   TableFile::LastWords& last_words() const { return file_->last_words(); }
   // Once.
   Environment environment(Host& host, transfer::Transport& transport, Drive* drive);
+  void slide(Extent from, Extent to);
 
   // Before the worker gets any file.
   void add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases);

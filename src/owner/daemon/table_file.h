@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "owner/core/copies/copy_table.h"
+#include "owner/core/copies/slide.h"
 #include "pool/memory.h"
 
 namespace poolkv::owner {
@@ -10,11 +10,12 @@ namespace poolkv::owner {
 // The memory of the table of copies, and of what else an owner must leave word of at any moment.
 class TableFile {
  public:
-  // Its layout never changes. Zero is safe in each field.
+  // It only ever grows at its end. Zero is safe in each field.
   struct LastWords {
     std::atomic<uint64_t> receipt;    // See keeper::Deposit.
     std::atomic<bool> memory_failed;  // The kernel has poisoned a page.
     std::atomic<bool> index_is_void;  // No former index gives hits any more.
+    SlideProgress slide;
   };
 
   static Result<TableFile> create(uint64_t pool_bytes);

@@ -10,6 +10,8 @@
 #include <functional>
 #include <map>
 
+#include "base/checksum.h"
+#include "owner/core/copies/slide.h"
 #include "pool/shared_index_writer.h"
 
 namespace poolkv::owner {
@@ -44,7 +46,9 @@ class CopyTableTest : public testing::Test {
   }
   void TearDown() override { munmap(memory_.data(), memory_.size()); }
 
-  Bytes image() const { return {memory_.begin(), memory_.begin() + CopyTable::bytes_for(kRows)}; }
+  Bytes image(size_t bytes = CopyTable::bytes_for(kRows)) const {
+    return {memory_.begin(), memory_.begin() + bytes};
+  }
 
   static std::optional<Contents> contents_of(Bytes image) {
     const Result<CopyTable> table = CopyTable::open(image);
@@ -63,7 +67,8 @@ class CopyTableTest : public testing::Test {
   }
 
   // Each state that the memory is in between two instructions of a process that makes the change.
-  std::vector<Bytes> images_during(const std::function<void()>& change) const {
+  std::vector<Bytes> images_during(const std::function<void()>& change,
+                                   size_t bytes = CopyTable::bytes_for(kRows)) const {
     const pid_t child = fork();
     if (child == 0) {
       ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
@@ -71,9 +76,9 @@ class CopyTableTest : public testing::Test {
       change();
       raise(SIGKILL);
     }
-    std::vector<Bytes> images = {image()};
+    std::vector<Bytes> images = {image(bytes)};
     for (int status = 0; waitpid(child, &status, 0) == child && WIFSTOPPED(status);) {
-      if (Bytes now = image(); now != images.back()) {
+      if (Bytes now = image(bytes); now != images.back()) {
         images.push_back(std::move(now));
       }
       ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr);
@@ -118,6 +123,39 @@ TEST_F(CopyTableTest, TheSuccessorFindsWhatWasWrittenInTheOrderOfPlaces) {
 
 TEST_F(CopyTableTest, AKillAtAnyInstructionLeavesARowMovedOrNot) {
   expect_atomic([&] { table_.set_row(SlotId{2}, row_at(kMiB)); });
+}
+
+TEST_F(CopyTableTest, AKillAtAnyInstructionOfASlideLeavesItsBlockWhole) {
+  const size_t progress_at = CopyTable::bytes_for(kRows);
+  const size_t pool_at = progress_at + sizeof(SlideProgress);
+  const auto progress_in = [&](MutableByteSpan all) {
+    return reinterpret_cast<SlideProgress*>(&all[progress_at]);
+  };
+  const auto pool_in = [&](MutableByteSpan all) -> PoolBytes {
+    return [=](Extent part) { return all.subspan(pool_at + part.offset, part.size); };
+  };
+  const Extent from{12 * kKiB, 9000};
+  Row row = row_at(from.offset, from.size);
+  std::ranges::generate(pool_in(memory_)(from),
+                        [next = 0]() mutable { return static_cast<std::byte>(next++ % 251); });
+  row.checksum = crc32c(pool_in(memory_)(from));
+  table_.set_row(SlotId{1}, row);
+
+  const auto slide = [&] {
+    row.offset = 8 * kKiB;
+    slide_down(*progress_in(memory_), pool_in(memory_), from, row.offset);
+    table_.set_row(SlotId{1}, row);
+  };
+  std::vector<Bytes> images = images_during(slide, pool_at + from.offset + from.size);
+  ASSERT_GT(images.size(), 10);
+  for (Bytes& image : images) {
+    Result<CopyTable> next = CopyTable::open(image);
+    ASSERT_TRUE(next);
+    finish_slide(*progress_in(image), pool_in(image), *next);
+    const Row& found = next->found().at(1).row;
+    ASSERT_EQ(crc32c(pool_in(image)({found.offset, found.size})), row.checksum);
+    ASSERT_EQ(contents_of(image)->rows.at(SlotId{1}), found);
+  }
 }
 
 TEST_F(CopyTableTest, AKillAtAnyInstructionLeavesARowAddedOrNot) {

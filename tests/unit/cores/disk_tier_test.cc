@@ -315,6 +315,45 @@ TEST_F(DiskTier, PinsAreKeptInBothTiers) {
   }
 }
 
+TEST_F(DiskTier, TheScrubReadsSmallBlocksAtHalfItsRateOrMore) {
+  put_more(2 * kInAPool);
+  rig_.owner(0).set_scrub_rate(kMiB);
+  const uint64_t before = report().disk->read_bytes;
+  rig_.pass(40s);  // A lap of 8 MiB, and the rests around it.
+  EXPECT_GE(report().disk->read_bytes - before, last_ * kSize);
+}
+
+TEST_F(DiskTier, AValueThatIsPinnedOnTheDiskIsInMemoryAtOnce) {
+  put_more(3 * kInAPool);
+  rig_.pass(60s);
+  for (uint64_t number = 1; number <= 8; ++number) {
+    protocol::Commit request = rig_.reserve(key(number), kSize).value();
+    request.pin = request.if_absent = true;
+    ASSERT_TRUE(rig_.call(0, request));
+    EXPECT_TRUE(is_in_memory(value_of(number).id, 0) && is_in_memory(value_of(number).id, 1));
+  }
+}
+
+TEST_F(DiskTier, TheScrubGoesOnWhileLoadsStandInLine) {
+  put_more(2 * kInAPool);
+  const protocol::Value last = value_of(last_);
+  for (uint32_t slot = 0; slot < 2 * kInAPool; ++slot) {
+    rig_.leases(1).insert(SlotId{slot});  // So that loads wait for room.
+  }
+  const auto ask_for_many = [&] {
+    for (uint64_t number = 1; number < kInAPool; ++number) {
+      follows_hint(value_of(number));
+    }
+  };
+  ask_for_many();
+  rig_.drive(1).damage(last.id);
+  for (const Time end = rig_.now() + 60s; rig_.now() < end && report(1).disk->errors == 0;) {
+    ask_for_many();
+    rig_.pass(200ms);
+  }
+  EXPECT_EQ(report(1).disk->errors, 1);
+}
+
 TEST_F(DiskTier, NoPutWaitsForADiskThatHangs) {
   rig_.drive(0).set_hanging(true);
   rig_.drive(1).set_hanging(true);

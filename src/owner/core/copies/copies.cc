@@ -381,7 +381,6 @@ bool Copies::try_slide(SlotId slot, Extent to) {
   unpublish(copy);  // First, or a worker could take a lease on bytes that are about to change.
   const bool is_idle = !is_busy(slot);
   if (is_idle) {
-    context_.table.set_row(slot, std::nullopt);  // For a moment the bytes are in neither place.
     context_.host.slide(*std::exchange(copy.extent, to), to);
     context_.counters.moved_bytes += to.size;
   }

@@ -189,6 +189,11 @@ void CopyTable::grow_pool(uint64_t bytes) {
   write(header().shape, shape_);
 }
 
+void CopyTable::move_found(size_t index, uint64_t offset) {
+  found_[index].row.offset = offset;
+  set_row(found_[index].slot, found_[index].row);
+}
+
 void CopyTable::set_row(SlotId slot, const std::optional<Row>& row) {
   if (!keeps() || (!row && raw(slot) >= shape_.rows)) {
     return;

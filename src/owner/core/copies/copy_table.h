@@ -61,6 +61,7 @@ class CopyTable {
 
   // The rows that `open` has found, in the order of their places. None overlaps another.
   const std::vector<Entry>& found() const { return found_; }
+  void move_found(size_t index, uint64_t offset);  // But not past another.
   void forget_found() { found_ = {}; }
   // Empty if the slot has no room.
   void set_row(SlotId slot, const std::optional<Row>& row);

@@ -39,6 +39,9 @@ void Copies::apply_record_on_disk(const protocol::Record& record, bool granted) 
     const Epoch epoch = links_.epoch(context_.shard_of(record.value.key));
     disk_.apply_record(record, granted ? std::optional(epoch) : std::nullopt);
     disk_.set_alone(*copy, !is_saved_in_memory(record.value.id));
+    if (record.pinned && copy->is_alone) {
+      note_use_on_disk(record.value.id);  // The save that has pinned it has had it loaded.
+    }
   }
 }
 

@@ -16,7 +16,7 @@ void DiskScrubber::check(DiskCopy& copy, std::function<void()> done) {
       });
 }
 
-void DiskScrubber::poll(uint64_t rate) {
+void DiskScrubber::poll(uint64_t rate, bool do_loads_wait) {
   if (is_checking_ || !operations_.takes_work()) {
     return;
   }
@@ -24,7 +24,8 @@ void DiskScrubber::poll(uint64_t rate) {
     probe();
     return;
   }
-  if (rate == 0 || context_.now < resumes_ || !enforced(Safeguard::kScrubDisk)) {
+  const Time resumes = resumes_ + (do_loads_wait ? kDiskScrubYieldsFor : Duration{});
+  if (rate == 0 || context_.now < resumes || !enforced(Safeguard::kScrubDisk)) {
     return;
   }
   const size_t end = std::min(disk_.by_row().size(), next_row_ + kMostDiskRowsPerStep);

@@ -19,7 +19,7 @@ class DiskScrubber {
   // Calls `done`, never at once, when the copy has been read, or that has failed.
   void check(DiskCopy& copy, std::function<void()> done);
   // `rate` is in bytes a second. Zero stops the laps.
-  void poll(uint64_t rate);
+  void poll(uint64_t rate, bool do_loads_wait);
 
  private:
   void probe();

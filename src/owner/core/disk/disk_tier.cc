@@ -16,9 +16,7 @@ void DiskTier::poll(bool is_reclaiming) {
   if (DiskCopy* any = operations_.take_wish_for_read() ? copies_.disk().next_victim() : nullptr) {
     scrubber_.check(*any, [] {});
   }
-  if (!loader_.has_line()) {
-    scrubber_.poll(pool_scrubber_.rate());
-  }
+  scrubber_.poll(pool_scrubber_.rate(), loader_.has_line());
 }
 
 void DiskTier::step() {

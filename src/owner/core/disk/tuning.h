@@ -53,8 +53,10 @@ inline constexpr uint64_t kPoolPerDiskBacklog = 2;
 // ---- The scrub.
 
 // A check is one request to the drive, however small its value.
-inline constexpr uint64_t kLeastDiskCheck = 256 * kKiB;
+inline constexpr uint64_t kLeastDiskCheck = 64 * kKiB;
 inline constexpr Duration kRestBetweenDiskLaps = 10s;
+// Before each check, to loads that stand in line. There may always be some.
+inline constexpr Duration kDiskScrubYieldsFor = 50ms;
 inline constexpr Duration kRestBetweenDiskProbes = 250ms;
 
 // ---- Bounds on the work of one call, which holds up the whole owner.

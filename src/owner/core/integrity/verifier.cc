@@ -64,6 +64,9 @@ void Verifier::load(const protocol::Verify& request) {
     } else if (is_joined) {
       check_in_memory(request);
     } else {
+      if (*request.is_for_a_save) {
+        copies_.note_use_on_disk(request.value);  // It may be pinned next, so it is no mere cache.
+      }
       answer(request, true);
     }
   });
