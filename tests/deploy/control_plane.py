@@ -60,7 +60,8 @@ class ControlPlane:
         wait_until(self._is_ready, "the API server is ready", 3 * PATIENCE)
         common = (f"--kubeconfig={config}", "--leader-elect=false", "--secure-port=0")
         # The nodes send no heartbeats.
-        start("kube-controller-manager", *common, "--controllers=*,-node-lifecycle-controller")
+        controllers = "--controllers=*,-node-lifecycle-controller"
+        start("kube-controller-manager", *common, controllers, "--use-service-account-credentials")
         start("kube-scheduler", *common)
 
     def _is_ready(self) -> bool:

@@ -63,9 +63,9 @@ owners:
   keepPools: true            # A keeper on each node holds the pool while its owner's pod is replaced.
   drainSeconds: 60           # How long an owner that is stopped may move its values away.
   lastCopySeconds: 31536000  # And how much longer, while it has some value's last copy. Then it is killed.
-  # If true, an upgrade may begin while several owners are not ready; there is no gain to measure.
-  # Off, since Kubernetes stops all of those at once, which refuses puts and evicts values. Turn it
-  # on for an upgrade that is their remedy. See journal/bug-57-all-owners-stop-at-once.md.
+  # If true, Kubernetes may stop all unready owners at once; there is no gain to measure. Off, since
+  # that refuses puts and evicts values. Turn it on for an upgrade that is their remedy, or if you
+  # may not make a ValidatingAdmissionPolicy. See journal/bug-129-unready-owners-go-together.md.
   replaceUnready: false
   # A local SSD behind each pool: see docs/operating/disk.md. Off without a size.
   disk:

@@ -16,8 +16,8 @@ metadata:
   labels: {{- $selector | nindent 4 }}
 spec:
   # The old owner must be gone first: its successor needs its name, its socket and its memory.
-  # That is ready, and the next goes, only once every value has all its copies again. Unready pods
-  # all go at once, and their owners then keep the last copies until successors have taken them.
+  # That is ready, and the next goes, only once every value has all its copies again. For unready
+  # pods, see turns.yaml.
   updateStrategy:
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   minReadySeconds: 5
