@@ -39,7 +39,8 @@ struct KeyCommand {
   explicit KeyCommand(Flags& flags) : flags_(flags), fleet_(flags) {
     flags.add("KEY", key, "1 to 1024 bytes").required();
     flags.add("--socket", socket_, "the socket of this host's owner").or_from("POOLKV_SOCKET");
-    flags.add("--dir", dir_, "or else the folder of a cluster that `poolkv up` started");
+    flags.add("--dir", dir_, "or else the folder of a cluster that `poolkv up` started")
+        .never_empty();
     flags.add("--namespace", options_.namespace_name, "the key's, if not the default one");
     flags.add("--timeout", timeout, "how long to wait");
   }

@@ -28,7 +28,8 @@ Result<admin::Access> access_by_address(const std::vector<std::string>& masters,
 
 FleetIdFlag::FleetIdFlag(Flags& flags) {
   flags.add("--fleet", text_, "heed only the fleet with this id, which `poolkv status` prints")
-      .or_from("POOLKV_FLEET");
+      .or_from("POOLKV_FLEET")
+      .never_empty();
 }
 
 Result<protocol::FleetId> FleetIdFlag::id() const {
@@ -43,7 +44,7 @@ Result<protocol::FleetId> FleetIdFlag::id() const {
 }
 
 FleetFlags::FleetFlags(Flags& flags) : fleet_(flags) {
-  flags.add("--dir", dir_, "the folder of a cluster that `poolkv up` started");
+  flags.add("--dir", dir_, "the folder of a cluster that `poolkv up` started").never_empty();
   flags.add("--masters", masters_, "or else one or more masters, as HOST:PORT")
       .or_from("POOLKV_MASTERS");
   flags.add("--credentials", credentials_, "with --masters: the operator's credentials")

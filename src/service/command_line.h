@@ -26,9 +26,12 @@ inline void parse_command_line(CLI::App& app, const std::vector<std::string>& ar
   std::vector<std::string> words;
   const auto end_of_flags = std::ranges::find(arguments, "--");
   for (auto word = arguments.begin(); word != end_of_flags; ++word) {
-    if (!std::exchange(is_value, false) && word->starts_with("-h") &&
-        (*word != "-h" || !has_one_word)) {
-      throw CLI::ValidationError(*word, "write -h alone for help, or put -- before such a word");
+    const bool asks_alone = has_one_word && (*word == "-h" || *word == "--version");
+    if (!std::exchange(is_value, false) && !asks_alone &&
+        (word->starts_with("-h") || word->starts_with("--version") ||
+         word->starts_with("--help="))) {
+      throw CLI::ValidationError(*word,
+                                 "write -h or --version alone, or put -- before such a word");
     }
     words.push_back(*word);
     const CLI::Option* flag = flag_in(*word);

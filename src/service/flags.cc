@@ -51,6 +51,9 @@ Result<> assign(const Flags::Flag& flag, const std::vector<std::string>& texts) 
   if (is_blank && flag.is_required) {
     return usage_error(flag.name + " is required: " + flag.help);
   }
+  if (is_blank && !texts.empty() && !flag.may_be_empty) {
+    return usage_error(flag.name + " is empty; give it a value, or leave it out");
+  }
   if (flag.is_given != nullptr) {
     *flag.is_given = !texts.empty();
   }
@@ -214,7 +217,9 @@ std::optional<int> Flags::parse(const std::vector<std::string>& arguments) const
   try {
     parse_command_line(app, arguments);
   } catch (const CLI::Success& help) {
-    return app.exit(help);
+    // Beside other words it may be a script's key, and nothing has been done with that.
+    const int status = app.exit(help);
+    return arguments.size() == 1 ? status : kExitUsage;
   } catch (const CLI::ParseError& error) {
     return complain(usage_error(error.what() + ("; see `" + program_ + " --help`")));
   }

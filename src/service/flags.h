@@ -36,9 +36,11 @@ class Flags {
     std::string variable;
     bool* is_given = nullptr;
     bool is_for_one_start = false;
+    bool may_be_empty = true;
 
     void required() { is_required = true; }
     void for_one_start() { is_for_one_start = true; }  // So it is refused in a file.
+    void never_empty() { may_be_empty = false; }
     void note_if_given(bool& note) { is_given = &note; }
     Flag& or_from(std::string environment_variable);
   };

@@ -15,13 +15,18 @@ def status_with(redirection: str, *arguments: object) -> int:
     return subprocess.run(list(map(str, command)), timeout=2 * PATIENCE).returncode
 
 
-@pytest.mark.parametrize("word", ["-hQ3xw", "-h"])
+@pytest.mark.parametrize("word", ["-hQ3xw", "-h", "--version"])
 @pytest.mark.parametrize("command", KEY_COMMANDS)
 def test_a_key_is_no_call_for_help(cluster, command, word):
     words = [word, *KEY_COMMANDS[command]]
     done = run("poolkv", command, "--dir", cluster.dir, *words, input=b"new")
     assert (done.returncode, done.stdout) == (2, b"")
     assert b"put -- before" in done.stderr
+
+
+@pytest.mark.parametrize("words", [["--help"], ["key", "--fleet="], ["key", "--dir="]])
+def test_a_slip_in_a_variable_is_no_success(cluster, words):
+    assert run("poolkv", "delete", *words, "--socket", cluster.owners[0].socket).returncode == 2
 
 
 def test_a_key_after_two_dashes_may_begin_like_help(cluster, store, key):
