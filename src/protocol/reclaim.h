@@ -19,6 +19,7 @@ struct PoolReport {
   bool is_restarting = false;
   bool has_reclaimed = false;  // Every copy that it inherited is its own now, or given up.
   bool is_shutting_down = false;
+  HintSince<Format::k12, bool> is_all_on_disk;
 };
 
 // What the root has committed of a member's pool.
@@ -33,6 +34,8 @@ struct KeptPool {
   bool is_shutting_down = false;
   // By the operator's order. It ends with the incarnation, or a backup could bring it back.
   bool may_reclaim_disk = false;
+  // It has shut down, and closed its disk with every value whose record names it.
+  HintSince<Format::k12, bool> is_all_on_disk;
 };
 
 struct Claim {

@@ -21,10 +21,6 @@ void Simulation::drain_all_but_one() {
     }
     return std::ranges::any_of(leaving, &OwnerProcess::is_running) ? "a drain has not ended" : "";
   };
-  // The last owner takes no value that a disk on its own machine is awaited with.
-  if (cluster_.has_disks && owners_.front().machine() == owners_.back().machine()) {
-    world_.run_until([&] { return who_stays().empty(); }, protocol::kRepairAfterRestart);
-  }
   await(who_stays);
   world_.run_for(100ms);  // For the evictions that they had asked for.
   oracle_.for_each_record([&](const protocol::Record& record) {

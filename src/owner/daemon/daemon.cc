@@ -114,9 +114,16 @@ void Daemon::send_all(std::unique_lock<std::mutex> lock) {
 }
 
 Daemon::Ending Daemon::run() {
-  const service::StopSignals terms(loop_, [this] { on_stop_signal(restart_at_sigterm_); },
-                                   {SIGTERM});
-  const service::StopSignals interrupts(loop_, [this] { on_stop_signal(0s); }, {SIGINT});
+  // A container's runtime may repeat its signal by itself, so only the other one is a second.
+  const auto once = [this](Duration delay) {
+    return [this, delay, is_first = true]() mutable {
+      if (std::exchange(is_first, false)) {
+        on_stop_signal(delay);
+      }
+    };
+  };
+  const service::StopSignals terms(loop_, once(restart_at_sigterm_), {SIGTERM});
+  const service::StopSignals interrupts(loop_, once(0s), {SIGINT});
   const service::StopSignals restarts(loop_, [this] { on_restart_signal(); }, {kRestartSignal});
   tend_pool();
   const net::Timer periodic_tasks(loop_, kPeriodicTaskInterval, [this] { do_periodic_tasks(); });

@@ -6,6 +6,13 @@
 #include "service/units.h"
 
 namespace poolkv::owner {
+namespace {
+
+constexpr std::string_view kHowToGiveUp =
+    "To give them up, as when the whole fleet is shut down, send a second signal, the other of "
+    "SIGTERM and SIGINT: `systemctl kill poolkv-owner`, or `kubectl delete pod NAME --now`";
+
+}  // namespace
 
 void Daemon::on_stop_signal(Duration delay) {
   const bool is_second = std::exchange(has_had_stop_signal_, true);
@@ -15,6 +22,9 @@ void Daemon::on_stop_signal(Duration delay) {
     size_t last_copies = 0;
     tell([&](Time) { last_copies = core_.graceful_stop().last_copies(); });
     spdlog::warn("stopping at once, with what may be the last copies of {} values", last_copies);
+    if (last_copies > 0 && is_pool_kept_) {
+      exit_and_keep_pool();
+    }
     loop_.stop();
   } else if (delay > 0s && !leave_by_) {
     restart_from_ = restart_from_.value_or(Clock::now() + delay);
@@ -74,11 +84,11 @@ void Daemon::begin_drain() {
   bool is_shutting_down = false;
   tell([&](Time) {
     core_.leave();
-    is_shutting_down = core_.fleet().is_shutting_down();
+    is_shutting_down = core_.fleet().leaves_values_on_disk();
   });
   spdlog::info(
-      "{} away for {}, and last copies for as long as it takes; a second signal stops "
-      "at once",
+      "{} away for {}, and last copies for as long as it takes; SIGTERM and SIGINT "
+      "together stop it at once",
       is_shutting_down ? "writing values to the disk, moving pins" : "moving values",
       service::format_duration(drain_timeout_));
 }
@@ -90,25 +100,27 @@ void Daemon::stop_when_drained() {
   const bool is_drained = core_.graceful_stop().is_drained();
   const bool complains = !goes && now > *leave_by_ + 1s && complaints_.due(now);
   const size_t last_copies = complains ? core_.graceful_stop().last_copies() : 0;
-  const bool has_unreclaimed = is_pool_kept_ && core_.unreclaimed() > 0;
-  const bool is_shutting_down = core_.fleet().is_shutting_down();
+  const size_t unwritten = complains ? core_.graceful_stop().unwritten() : 0;
+  const bool is_shutting_down = core_.fleet().leaves_values_on_disk();
   lock.unlock();
-  if (complains) {
+  if (is_shutting_down && unwritten > 0) {
+    spdlog::warn(
+        "staying beyond the --drain-timeout, since {} values are not on the disk yet. It must "
+        "work, "
+        "and the masters may be needed to decide them or to make room. {}",
+        unwritten, kHowToGiveUp);
+  } else if (complains) {
     spdlog::warn(
         "staying beyond the --drain-timeout, since {} values have no other holder that is known to "
         "stay with a good copy. To move them, the masters must be in reach, and a live owner must "
-        "have room. To "
-        "give them up, as when the whole fleet is shut down, send a second signal: `systemctl kill "
-        "poolkv-owner`, or `kubectl delete pod NAME --now`",
-        last_copies);
+        "have room. {}",
+        last_copies, kHowToGiveUp);
   }
   if (!goes) {
     return;
   }
   if (is_shutting_down) {
     spdlog::info("stopping: the disk has what is left, for the next start");
-  } else if (has_unreclaimed) {
-    exit_and_keep_pool();
   } else if (is_drained) {
     spdlog::info("stopping: nothing is left to move");
   } else {

@@ -1,13 +1,10 @@
 """Values come back from the disks when their machines do."""
 
-import os
-import signal
 import subprocess
 
 import pytest
 
 from harness import KIB, MIB, PATIENCE, Cluster, Node, metric, payload, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import (
     Start,
     await_call_for_order,
@@ -72,7 +69,6 @@ def test_a_drained_disk_may_shrink(start_cluster: Start) -> None:
     assert (owner.disk / "poolkv.values").stat().st_size == MIB
 
 
-@known_bug(352)
 def test_a_fleet_is_shut_down_though_one_disk_is_unusable(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "64MiB", flags="--drain-timeout 1s")
     sound, bad = fleet.owners
@@ -81,10 +77,9 @@ def test_a_fleet_is_shut_down_though_one_disk_is_unusable(start_cluster: Start) 
     with fleet.connect(0) as store:
         put_eventually(store, "key", b"value")
     shut_down([sound])
-    os.kill(bad.pid, signal.SIGTERM)
-    with promise():
-        wait_until(lambda: not bad.is_running(), "it has ended", patience=10)
-    assert not bad.exit_status()
+    shut_down([bad])
+    boot([sound])
+    assert contents(sound, ["key"]) == {"key": b"value"}
 
 
 def test_pins_outlive_machines_that_never_come_back(start_cluster: Start) -> None:

@@ -383,6 +383,53 @@ def test_sigterm_can_stand_for_a_restart(start):
     assert contents(owner) == VALUES
 
 
+@pytest.mark.parametrize(
+    ("first", "other"), [(signal.SIGTERM, signal.SIGINT), (signal.SIGINT, signal.SIGTERM)]
+)
+def test_a_repeated_signal_ends_no_stop_and_the_other_leaves_the_pool(start, first, other):
+    (owner,) = start(flags="--drain-timeout 0s").owners
+    owner.stop_for_restart()
+    come_back(owner)
+    for times in (0, 1):
+        os.kill(owner.pid, first)
+        wait_until(
+            lambda: owner.log().count("staying beyond") > times or not owner.is_running(),  # noqa: B023
+            "it has decided",
+        )
+        assert owner.is_running()
+    os.kill(owner.pid, other)
+    assert not owner.exit_status()
+    come_back(owner)
+    assert contents(owner) == VALUES
+
+
+def test_an_heir_that_is_stopped_before_it_has_joined_moves_its_last_copies(start):
+    cluster = start(owners=2, flags="--drain-timeout 0s")
+    (master,), (owner, other) = cluster.masters, cluster.owners
+    master.kill()
+    owner.stop_for_restart()
+    owner.restart()
+    wait_until(lambda: "started with a pool" in owner.log(), "it runs")
+    os.kill(owner.pid, signal.SIGTERM)
+    wait_until(lambda: "staying beyond" in owner.log() or not owner.is_running(), "it has decided")
+    master.restart()
+    assert not owner.exit_status()
+    cluster.keepers[0].kill()
+    cluster.tool("remove", owner.name)
+    assert contents(other) == VALUES
+
+
+def test_a_hangup_ends_no_daemon(start):
+    cluster = start()
+    nodes = cluster.masters + cluster.owners + cluster.keepers
+    for node in nodes:
+        os.kill(node.pid, signal.SIGHUP)
+    cluster.owners[0].stop_for_restart()
+    assert cluster.masters[0].is_running()
+    come_back(cluster.owners[0])
+    assert contents(cluster.owners[0]) == VALUES
+
+
 def test_down_ends_the_keepers(start):
     cluster = start()
     cluster.tool("down")

@@ -295,7 +295,8 @@ def test_a_whole_fleet_stops_at_the_second_signal_that_its_logs_ask_for(hosts, c
         for owner in owners:
             assert owner.is_running()
             assert "whole fleet is shut down, send a second signal" in owner.log()
-            owner.terminate()
+            os.kill(owner.pid, signal.SIGINT)
+            assert owner.exit_status() == 0
             assert "stopping at once, with what may be the last copies" in owner.log()
 
 
@@ -420,7 +421,8 @@ def test_a_second_signal_gives_the_last_copies_up(hosts):
     pin_values(hosts, owners)
     with dropping(*DATA_LINKS):
         stop_and_see_it_stay(owners[0])
-        owners[0].terminate()
+        os.kill(owners[0].pid, signal.SIGINT)
+        assert owners[0].exit_status() == 0
 
 
 def test_a_slot_that_is_never_committed_does_not_keep_its_owner(hosts):

@@ -51,8 +51,8 @@ class Process:
         self._child.send_signal(signal.SIGCONT)
 
     def insist(self):
-        """The second SIGTERM. It may have ended since the first."""
-        self._child.send_signal(signal.SIGTERM)
+        """The second signal, after a SIGTERM. It may have ended since."""
+        self._child.send_signal(signal.SIGINT)
 
     def confine(self, cores: set[int]):
         """Every thread, if it runs."""

@@ -3,7 +3,7 @@ target_include_directories(poolkv_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
-                               handover_test.cc
+                               handover_test.cc shutdown_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   cores_test.cc disk_restarts_test.cc disk_tier_test.cc page_allocator_test.cc

@@ -28,6 +28,7 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
 bool is_news(const PoolReport& report, const KeptPool& pool) {
   return report.id != pool.id || report.is_restarting != pool.is_restarting ||
          report.is_shutting_down != pool.is_shutting_down ||
+         report.is_all_on_disk != pool.is_all_on_disk ||
          (report.has_reclaimed && !pool.awaited.empty());
 }
 
@@ -36,6 +37,7 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   pool.last_id = report.id != PoolId{} ? report.id : pool.last_id;
   pool.is_restarting = report.is_restarting;
   pool.is_shutting_down = report.is_shutting_down;
+  pool.is_all_on_disk = report.is_all_on_disk;
   if (report.has_reclaimed) {
     pool.awaited.clear();
   }

@@ -65,10 +65,13 @@ bool Roster::is_gone(Incarnation owner) const {
   return is_fenced(owner) && (!heir_of(owner) || !enforced(Safeguard::kAwaitHeirs));
 }
 
-bool Roster::is_shutting_down(Incarnation owner) const {
+bool Roster::is_draining(Incarnation owner) const {
   const Entry* entry = find(owner);
-  return entry != nullptr && entry->state == protocol::OwnerState::kDraining &&
-         *entry->pool == Pool::kAwaitsSuccessor;
+  return entry != nullptr && entry->state == protocol::OwnerState::kDraining;
+}
+
+bool Roster::is_shutting_down(Incarnation owner) const {
+  return is_draining(owner) && *find(owner)->pool == Pool::kAwaitsSuccessor;
 }
 
 std::optional<Incarnation> Roster::heir_of(Incarnation owner) const {

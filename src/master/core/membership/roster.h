@@ -71,6 +71,7 @@ struct Roster {
   bool is_fenced(Incarnation owner) const;  // So is a vacancy.
   bool is_away(Incarnation owner) const;    // Fenced or silent.
   bool is_gone(Incarnation owner) const;    // Fenced, and not awaited.
+  bool is_draining(Incarnation owner) const;
   // Of its values only the pinned ones move. The others await its successor, on its disk.
   bool is_shutting_down(Incarnation owner) const;
   std::optional<Incarnation> heir_of(Incarnation owner) const;

@@ -237,22 +237,34 @@ Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
       std::ranges::none_of(holders, [&](Incarnation holder) { return is_draining(holder); })) {
     return Ordered::kNever;  // It is most likely on their disks, and every order would fail.
   }
+  const auto replace = [&](Incarnation holder, Purpose purpose) {
+    const RepairTargets::Errand errand{*record, holder, purpose};
+    const RepairTargets::Target* target = targets_.choose(errand, seed);
+    if (target == nullptr || targets_.is_busy(target->owner)) {
+      return target == nullptr ? Ordered::kNever : Ordered::kLater;
+    }
+    leases_.send(target->owner, targets_.order(*target, errand, now));
+    return Ordered::kNow;
+  };
   // With targets scarce, a copy that is gone matters more than one that is only draining. The first
   // holder is mostly the writer, whose workers are likeliest to read the value.
+  Ordered ordered = Ordered::kNever;
+  bool is_drain_due = false;
   for (const Purpose purpose : kPurposes) {
     for (const Incarnation holder : holders | std::views::reverse) {
-      const RepairTargets::Errand errand{*record, holder, purpose};
-      const bool is_next = line_for(purpose).is_wanted && is_due(*record, holder, purpose);
-      if (const auto* target = is_next ? targets_.choose(errand, seed) : nullptr) {
-        if (targets_.is_busy(target->owner)) {
-          return Ordered::kLater;
-        }
-        leases_.send(target->owner, targets_.order(*target, errand, now));
-        return Ordered::kNow;
+      if (ordered == Ordered::kNever && line_for(purpose).is_wanted &&
+          is_due(*record, holder, purpose)) {
+        ordered = replace(holder, purpose);
+        is_drain_due |= purpose == Purpose::kDrain && is_draining(holder);
       }
     }
   }
-  return Ordered::kNever;
+  // A drain's only target may be on the machine of a holder that is still awaited.
+  for (const Incarnation holder : holders) {
+    const bool is_in_the_way = ordered == Ordered::kNever && is_drain_due && roster.is_away(holder);
+    ordered = is_in_the_way ? replace(holder, Purpose::kRepair) : ordered;
+  }
+  return ordered;
 }
 
 }  // namespace poolkv::master

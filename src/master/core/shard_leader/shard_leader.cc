@@ -209,7 +209,8 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
   } else {
     protocol::Evict command = evict;
     command.spares_others =
-        *evict.spares_others && leases_.has_sound_disk(state_.roster(), record->holders, owner);
+        *evict.spares_others && (state_.roster().is_draining(owner) ||
+                                 leases_.has_sound_disk(state_.roster(), record->holders, owner));
     proposals_.add(command);  // It rides with the next round.
   }
 }

@@ -255,6 +255,9 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
     return;
   }
   const auto keeps_it = [&](Incarnation holder) {
+    if (roster_.is_draining(evict.asker)) {  // The others may be leaving it on their disks.
+      return holder != evict.asker && !roster_.is_gone(holder);
+    }
     const Roster::Entry* entry = holder != evict.asker ? roster_.find(holder) : nullptr;
     return entry != nullptr && entry->state == protocol::OwnerState::kLive;
   };

@@ -26,6 +26,9 @@ void WriteBehind::offer(const DiskCandidate& candidate) {
 void WriteBehind::write_out() {
   is_writing_out_ = true;
   evictor_.spare_copies_in_memory();
+  unfit_.clear();
+  is_lap_conclusive_ = window_.operations() == 0 &&
+                       disk_.count(DiskStage::kFound) + disk_.count(DiskStage::kClaimed) == 0;
   line_.clear();
   in_line_.clear();
   bytes_in_line_ = 0;
@@ -36,6 +39,10 @@ void WriteBehind::write_out() {
       }
     }
   }
+}
+
+std::span<const WriteId> WriteBehind::unfit() const {
+  return is_lap_conclusive_ ? unfit_ : std::span<const WriteId>();
 }
 
 void WriteBehind::poll() {
@@ -68,14 +75,18 @@ bool WriteBehind::try_write(WriteId value) {
   }
   const Hold source = copies_.find(value);
   const uint32_t pages = disk_pages_for(source->value.size);
-  const bool is_too_large = pages > disk_.pages() / kDiskPerLargestValue;
-  DiskCopy* copy =
-      is_too_large ? nullptr : disk_.add(source->record(), source->grant, copies_.age_of(*source));
-  if (copy == nullptr) {
-    const bool will_fit = !is_too_large && evictor_.make_room(std::max(pages, 1U));
-    context_.counters.disk->skipped_bytes += will_fit || source->pinned ? 0 : source->value.size;
-    return !will_fit;
+  const bool may_push = may_push_out_others(*source);
+  DiskCopy* copy = may_push || is_writing_out_
+                       ? disk_.add(source->record(), source->grant, copies_.age_of(*source))
+                       : nullptr;
+  if (copy == nullptr && !(may_push && evictor_.make_room(std::max(pages, 1U)))) {
+    skip(*source);
+    return true;
   }
+  if (copy == nullptr) {
+    return false;
+  }
+  is_lap_conclusive_ = false;
   evictor_.make_room(0);
   window_.enter(source->value.size);
   operations_.write(*copy, *source->extent,
@@ -83,6 +94,22 @@ bool WriteBehind::try_write(WriteId value) {
                       on_written(*source, written, result);
                     });
   return true;
+}
+
+bool WriteBehind::may_push_out_others(const Copy& source) const {
+  const uint64_t share = is_writing_out_ && source.pinned ? 1 : kDiskPerLargestValue;
+  return disk_pages_for(source.value.size) <= disk_.pages() / share;
+}
+
+void WriteBehind::skip(const Copy& source) {
+  if (source.pinned) {
+    return;  // PinKeeper offers it again.
+  }
+  if (is_writing_out_) {
+    unfit_.push_back(source.value.id);
+  } else {
+    context_.counters.disk->skipped_bytes += source.value.size;
+  }
 }
 
 void WriteBehind::on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result) {

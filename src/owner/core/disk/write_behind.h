@@ -28,10 +28,15 @@ class WriteBehind {
   // Queues it if it is worth writing. A repaired copy's eviction would end a value that may be safe
   // on another disk. So that is written first, whatever the limit, and stays in memory until then.
   void offer(const DiskCandidate& candidate);
-  // Before a stop: from now on every saved copy is written, pins first, whatever the limit.
+  // Before a stop: from now on every saved copy is written, pins first, whatever the limit. Each
+  // call begins a lap over those that are still only in memory.
   void write_out();
+  // The unpinned values for which this lap has found no room, if nothing has changed on the disk
+  // since it began.
+  std::span<const WriteId> unfit() const;
   void poll();
 
+  uint64_t finished_writes() const { return finished_writes_; }
   bool has_repaired_waiting() const { return !repaired_.empty(); }
   // How many copies wait, or are being written.
   size_t unwritten() const { return repaired_.size() + line_.size() + window_.operations(); }
@@ -46,6 +51,8 @@ class WriteBehind {
   void queue(const protocol::Value& value);
   // False if it has to wait.
   bool try_write(WriteId value);
+  bool may_push_out_others(const Copy& source) const;
+  void skip(const Copy& source);
   void on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result);
 
   Context& context_;
@@ -62,7 +69,10 @@ class WriteBehind {
   uint64_t bytes_in_line_ = 0;
   DiskWindow window_{kWriteBehindDepth, context_.identity.pool_bytes};
   Time paused_until_;
+  uint64_t finished_writes_ = 0;
   bool is_writing_out_ = false;
+  std::vector<WriteId> unfit_;
+  bool is_lap_conclusive_ = false;
 };
 
 }  // namespace poolkv::owner

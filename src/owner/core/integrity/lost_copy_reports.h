@@ -26,6 +26,7 @@ class LostCopyReports {
   void ask_shard(const Digest& key);
 
   bool is_under_way(WriteId value) const { return under_way_.contains(value); }
+  bool is_any_under_way() const { return !under_way_.empty(); }
 
  private:
   Context& context_;

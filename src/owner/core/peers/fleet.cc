@@ -42,8 +42,13 @@ void Fleet::set_pool(protocol::PoolId pool) {
 }
 
 void Fleet::send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse) {
-  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse), stamp_,
-                                          context_.namespace_reads.for_next_heartbeat()});
+  const protocol::Heartbeat heartbeat{version_, report, std::move(reuse), stamp_,
+                                      context_.namespace_reads.for_next_heartbeat()};
+  if (*report.pool->is_all_on_disk) {  // Its last word. It has resigned, and follows no leader.
+    links_.send_to(root_at_resignation_, heartbeat);
+  } else {
+    links_.send_to_root(heartbeat);
+  }
 }
 
 void Fleet::on_update(const protocol::FleetUpdate& update) {
@@ -90,30 +95,29 @@ bool Fleet::heeds(LinkId link) const {
   return !fenced_ && !has_resigned_ && links_.fleet_selector().is_own(link);
 }
 
-void Fleet::leave() {
-  leaving_ = true;
-  has_resigned_ = false;
-}
-
-void Fleet::shut_down() {
-  shutting_down_ = true;
+void Fleet::stop() {
+  is_told_to_stop_ = true;
   has_resigned_ = false;
   want_news();
 }
 
 bool Fleet::is_leaving() const {
   const Member* self = find(context_.self);
-  return leaving_ || (self != nullptr && self->leaving);
+  const bool may_have_heir =
+      context_.drive != nullptr && (self == nullptr || context_.format >= Format::k11);
+  return (is_told_to_stop_ && !may_have_heir) || (self != nullptr && self->leaving);
 }
 
 void Fleet::resign() {
   has_resigned_ = true;
+  root_at_resignation_ = links_.last_leader(kRootGroup);
   links_.resign();
 }
 
 protocol::PoolId Fleet::kept_pool() const {
   const bool is_kept = (is_pool_kept_ || is_disk_kept_) && context_.format >= Format::k11;
-  return is_kept ? pool_ : protocol::PoolId{};
+  return is_kept && !(bypasses_disk_ && is_shutting_down() && is_pool_known()) ? pool_
+                                                                               : protocol::PoolId{};
 }
 
 bool Fleet::is_pool_known() const {

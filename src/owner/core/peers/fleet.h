@@ -30,12 +30,15 @@ class Fleet {
   // Whether anything else may be taken from the link.
   bool heeds(LinkId link) const;
 
-  void leave();
+  // It takes no more copies from now on, and either leaves or shuts down.
+  void stop();
+  bool is_stopping() const { return is_told_to_stop_ || is_leaving(); }
+  // By an order, or for want of a disk that a successor could reclaim. The root never forgets that.
   bool is_leaving() const;
-  // It takes no more copies, but has only its pins moved away, unless it comes to leave.
-  void shut_down();
-  bool is_shutting_down() const { return shutting_down_ && !is_leaving(); }
-  bool is_stopping() const { return shutting_down_ || is_leaving(); }
+  bool is_shutting_down() const { return is_told_to_stop_ && !is_leaving(); }
+  // In a shutdown only pins move away, except while the disk is bypassed.
+  void bypass_disk(bool bypasses) { bypasses_disk_ = bypasses; }
+  bool leaves_values_on_disk() const { return is_shutting_down() && !bypasses_disk_; }
   bool refuses_copies() const { return *context_.identity.is_cache_only || is_stopping(); }
   // It gives up its leases, and heeds no master any more, unless it is told to stop after all.
   void resign();
@@ -52,7 +55,7 @@ class Fleet {
   bool is_pool_kept() const { return is_pool_kept_; }
   void set_disk_kept(bool is_kept) { is_disk_kept_ = is_kept; }
   protocol::PoolId pool() const { return pool_; }
-  // Zero unless a successor could reclaim it.
+  // Zero unless the masters should count on a successor to reclaim it.
   protocol::PoolId kept_pool() const;
   // Whether the root has committed this pool's id, and so would take a successor for an heir.
   bool is_pool_known() const;
@@ -120,10 +123,11 @@ class Fleet {
   uint64_t fences_ = 0;
   Time stamp_;
   bool wants_news_ = false;
-  bool leaving_ = false;
-  bool shutting_down_ = false;
+  bool is_told_to_stop_ = false;
+  bool bypasses_disk_ = false;
   bool fenced_ = false;
   bool has_resigned_ = false;
+  LinkId root_at_resignation_{};
   bool is_pool_kept_ = false;
   bool is_disk_kept_ = false;
   bool has_inherited_ = false;

@@ -1,5 +1,7 @@
 #include "owner/core/reclaim/shutdown.h"
 
+#include <ranges>
+
 #include "base/sabotage.h"
 
 namespace poolkv::owner {
@@ -7,112 +9,156 @@ namespace poolkv::owner {
 namespace {
 
 constexpr Duration kStuckAfter = 10s;
-constexpr Duration kTimeToAnnounce = 1500ms;  // Enough for an election.
+constexpr Duration kTimeToAnnounce = 1500ms;     // Enough for an election.
+constexpr Duration kTimeToCloseAfterDrain = 1s;  // No value depends on that.
+constexpr Duration kTimeToTell = 60ms;  // The longest that frames are held back, and a little.
+constexpr size_t kMostEvictionsPerStep = 4096;
 
 }  // namespace
 
-bool Shutdown::Progress::is_stuck(size_t left, Time now) {
-  if (left < least_ || least_ == 0) {
-    least_ = left;
+bool Shutdown::Progress::is_stuck(bool is_expected, uint64_t finished, Time now) {
+  if (std::exchange(finished_, finished) != finished || !is_expected) {
     since_ = now;
   }
   return now >= since_ + kStuckAfter;
 }
 
 void Shutdown::begin() {
-  if (fleet_.is_shutting_down() || closed_by_) {
+  if (stage_ != Stage::kServing) {
     return;
   }
-  chosen_by_ = chosen_by_.value_or(context_.now + kStuckAfter);
-  choose();
-}
-
-// A drain is never called off. So it waits for a disk that is being opened, or of which the root
-// has yet to hear.
-void Shutdown::choose() {
-  const bool may_have_heir = context_.format >= Format::k11 || context_.self == Incarnation{};
-  if (disk_.outlives_run() && !fleet_.is_leaving()) {
-    write_out();
-  } else if (fleet_.is_leaving() || !disk_.is_sound() || !may_have_heir ||
-             context_.now >= *chosen_by_) {
-    drain_all();
+  resume();
+  if (fleet_.is_shutting_down()) {
+    fleet_.bypass_disk(!disk_.is_sound());
+    write_behind_.write_out();
   }
 }
 
-void Shutdown::write_out() {
-  chosen_by_.reset();
+void Shutdown::resume() {
+  stage_ = Stage::kStopping;
   announced_by_ = context_.now + kTimeToAnnounce;
   disk_.reopen();
-  fleet_.shut_down();
-  drain_.begin();
-  write_behind_.write_out();
-}
-
-void Shutdown::drain_all() {
-  chosen_by_.reset();
-  closed_by_.reset();
-  disk_.reopen();
-  fleet_.leave();
+  fleet_.stop();
   drain_.begin();
 }
 
 bool Shutdown::try_to_go(bool is_overdue) {
-  if (chosen_by_ && context_.self == Incarnation{}) {
-    drain_all();  // It has not joined, so it has nothing to move.
-  } else if (chosen_by_) {
-    choose();
-    return false;
+  if (stage_ == Stage::kStopping) {
+    step(is_overdue);
+  } else if (stage_ == Stage::kClosing) {
+    await_closing();
+  } else if (stage_ == Stage::kTelling && context_.now >= until_) {
+    stage_ = Stage::kGone;
   }
-  if (!fleet_.is_shutting_down()) {
-    if (drain_.may_go(is_overdue)) {
-      drain_.go();
-    }
-    return drain_.is_gone();
-  }
-  if (closed_by_) {
-    if (!disk_.is_closed() && (!disk_.is_closing() || context_.now >= *closed_by_)) {
-      drain_all();
-    }
-    return disk_.is_closed();
-  }
-  const size_t left = enforced(Safeguard::kWriteOutBeforeGoing) ? unwritten() : 0;
-  if (const uint64_t written = context_.counters.disk->written_bytes;
-      std::exchange(written_bytes_, written) != written) {
-    writing_ = {};  // A large value may have displaced many small ones.
-  }
-  if (writing_.is_stuck(left, context_.now) || !disk_.outlives_run()) {
-    drain_all();
-  } else if (are_pins_seen_to(is_overdue) && left == 0 && is_announced()) {
-    drain_.go();
-    fleet_.resign();
-    disk_.close();
-    closed_by_ = context_.now + kStuckAfter;
-  }
-  return false;
+  return stage_ == Stage::kGone;
 }
 
-// An offer may become a saved copy. One that is being evicted or cleared is of no use to anybody.
-size_t Shutdown::unwritten() const {
-  const auto is_unwritten = [&](const Copy& copy) {
-    const DiskCopy* twin = copies_.disk().find(copy.value.id);
-    const bool is_wanted = copy.role == Role::kSaved && !copy.evicting;
-    return !copy.ended &&
-           (copy.offers > 0 || (is_wanted && (twin == nullptr || !twin->is_saved())));
-  };
-  return std::ranges::count_if(copies_.by_slot(), is_unwritten);
+void Shutdown::step(bool is_overdue) {
+  const bool is_written = !enforced(Safeguard::kWriteOutBeforeGoing) || drain_.unwritten() == 0;
+  if (context_.self == Incarnation{}) {  // Its disk is as it found it, but it may have a kept pool.
+    stage_ = is_written ? Stage::kGone : stage_;
+    return;
+  }
+  if (!is_written) {
+    write_more();
+  }
+  const bool is_disk_ready = is_written && disk_.outlives_run();
+  // Inherited copies must be claimed before they can be written, move or make room.
+  const uint64_t claims = *context_.counters.reclaimed_copies;
+  const bool is_writing_stuck =
+      writing_.is_stuck(!is_disk_ready, claims + write_behind_.finished_writes(), context_.now);
+  const bool is_moving_stuck =
+      moving_.is_stuck(can_values_move(), claims + drain_.finished_moves(), context_.now);
+  const bool does_nobody_take = is_fleet_stopping() || (is_moving_stuck && is_overdue);
+
+  if (is_writing_stuck || !disk_.is_sound()) {
+    fleet_.bypass_disk(true);
+  } else if (is_disk_ready && (does_nobody_take || !can_values_move()) &&
+             context_.now >= next_closing_) {
+    fleet_.bypass_disk(false);
+  }
+  if (fleet_.leaves_values_on_disk()
+          ? is_disk_ready && is_announced() && are_pins_seen_to(is_overdue, does_nobody_take)
+          : drain_.may_go(is_overdue)) {
+    close();
+  }
+}
+
+// A value that has room neither on the disk nor on another machine is evicted, as from a full pool.
+void Shutdown::write_more() {
+  if (!fleet_.is_shutting_down() || write_behind_.unwritten() > 0) {
+    return;
+  }
+  if (is_fleet_stopping()) {
+    for (const WriteId value : write_behind_.unfit() | std::views::take(kMostEvictionsPerStep)) {
+      if (copies_.is_only_in_memory(value)) {
+        evict(*copies_.peek(value));
+      }
+    }
+  }
+  write_behind_.write_out();
+}
+
+// The copy stays as it is until the shard has answered, so the next lap asks again.
+void Shutdown::evict(const Copy& copy) {
+  const protocol::Value& value = copy.value;
+  context_.counters.evictions += evicted_.insert(value.id).second ? 1 : 0;
+  links_.send(
+      context_.shard_of(value.key),
+      protocol::Evict{
+          .key = value.key, .value = value.id, .asker = context_.self, .spares_others = true});
 }
 
 // Without masters nothing shows that no machine would take them.
-bool Shutdown::are_pins_seen_to(bool is_overdue) {
-  if (drain_.may_go(is_overdue) || !enforced(Safeguard::kMovePinsAtShutdown)) {
+bool Shutdown::are_pins_seen_to(bool is_overdue, bool does_nobody_take) const {
+  if (does_nobody_take || !enforced(Safeguard::kMovePinsAtShutdown)) {
     return true;
   }
-  if (!links_.has_every_lease(context_.now) || fleet_.is_live(context_.self)) {
-    moving_ = {};
-    return drain_.copies_to_move() == 0;
+  if (!can_values_move()) {
+    return drain_.copies_to_move() == 0 || drain_.may_go(is_overdue);
   }
-  const bool is_stuck = moving_.is_stuck(drain_.copies_to_move(), context_.now);
-  return fleet_.live_machines() == 0 || (is_stuck && is_overdue);
+  const bool are_more_to_come = disk_.verdict() == KeptDisk::Verdict::kReclaim &&
+                                copies_.disk().pins_in(DiskStage::kFound) > 0;
+  return !are_more_to_come && drain_.may_go(is_overdue);
+}
+
+// Even after a drain, or what is left on the disk would be in doubt.
+void Shutdown::close() {
+  drain_.go();
+  if (!disk_.outlives_run()) {
+    stage_ = Stage::kGone;
+    return;
+  }
+  stage_ = Stage::kClosing;
+  fleet_.resign();
+  disk_.close();
+  until_ = context_.now + (fleet_.leaves_values_on_disk() ? kStuckAfter : kTimeToCloseAfterDrain);
+}
+
+// It serves nobody meanwhile, so it tries ever more rarely.
+void Shutdown::await_closing() {
+  if (disk_.is_closing() && context_.now < until_) {
+    return;
+  }
+  if (disk_.is_closed() || !fleet_.leaves_values_on_disk()) {
+    is_all_on_disk_ = disk_.is_closed() && fleet_.is_shutting_down() && drain_.unwritten() == 0 &&
+                      context_.format >= Format::k12;
+    stage_ = Stage::kTelling;
+    until_ = context_.now + kTimeToTell;
+    fleet_.want_news();
+    return;
+  }
+  resume();
+  fleet_.bypass_disk(true);
+  next_closing_ = context_.now + ++failed_closings_ * kStuckAfter;
+}
+
+bool Shutdown::can_values_move() const {
+  return links_.has_every_lease(context_.now) && !fleet_.is_live(context_.self);
+}
+
+bool Shutdown::is_fleet_stopping() const {
+  return can_values_move() && fleet_.live_machines() == 0;
 }
 
 // It only makes repairs wait longer.

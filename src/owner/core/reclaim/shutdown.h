@@ -9,10 +9,13 @@ namespace poolkv::owner {
 // out what is only in memory, and leaves its values there for its successor.
 //
 // The same signal comes when a machine goes for good. So pins are drained all the same, and are
-// left to the disk only if no other machine takes them. If the disk fails, everything is drained.
+// left to the disk only if no other machine takes them.
+//
+// While the disk takes nothing it is *bypassed*: all values are drained. That is never final, since
+// the others may be stopping too. The writing goes on, and the owner takes whichever way out opens.
 class Shutdown {
  public:
-  Shutdown(const Context& context, const MasterLinks& links, Fleet& fleet, const Copies& copies,
+  Shutdown(Context& context, MasterLinks& links, Fleet& fleet, const Copies& copies,
            WriteBehind& write_behind, KeptDisk& disk, GracefulStop& drain)
       : context_(context),
         links_(links),
@@ -26,39 +29,50 @@ class Shutdown {
   // Call it several times a second. `is_overdue` says that the time for moving values is over. Once
   // it is true, the owner must stop.
   bool try_to_go(bool is_overdue);
+  // It has closed its disk with every copy, and will not serve again.
+  bool is_all_on_disk() const { return is_all_on_disk_; }
 
  private:
-  // Tells when a count has ceased to fall.
+  enum class Stage : uint8_t { kServing, kStopping, kClosing, kTelling, kGone };
+
+  // Tells when a count of finished work has ceased to rise.
   class Progress {
    public:
-    bool is_stuck(size_t left, Time now);
+    bool is_stuck(bool is_expected, uint64_t finished, Time now);
 
    private:
-    size_t least_ = SIZE_MAX;
+    std::optional<uint64_t> finished_;
     Time since_;
   };
 
-  void choose();
-  void write_out();
-  void drain_all();
-  bool are_pins_seen_to(bool is_overdue);
+  void resume();
+  void step(bool is_overdue);
+  void write_more();
+  void evict(const Copy& copy);
+  bool are_pins_seen_to(bool is_overdue, bool does_nobody_take) const;
+  void close();
+  void await_closing();
+  bool can_values_move() const;
+  bool is_fleet_stopping() const;
   bool is_announced() const;
-  size_t unwritten() const;
 
-  const Context& context_;
-  const MasterLinks& links_;
+  Context& context_;
+  MasterLinks& links_;
   Fleet& fleet_;
   const Copies& copies_;
   WriteBehind& write_behind_;
   KeptDisk& disk_;
   GracefulStop& drain_;
 
-  std::optional<Time> chosen_by_;
+  Stage stage_ = Stage::kServing;
   Time announced_by_;
-  uint64_t written_bytes_ = 0;
   Progress writing_;
   Progress moving_;
-  std::optional<Time> closed_by_;
+  absl::flat_hash_set<WriteId> evicted_;
+  Time until_;  // When the closing or the telling ends.
+  bool is_all_on_disk_ = false;
+  Time next_closing_;
+  int failed_closings_ = 0;
 };
 
 }  // namespace poolkv::owner

@@ -36,14 +36,14 @@ void GracefulStop::ask_others() {
 
 size_t GracefulStop::places() const {
   const DiskCopies& disk = copies_.disk();
-  const bool has_any = !fleet_.is_shutting_down() || disk.pins_in(DiskStage::kSaved) > 0;
+  const bool has_any = !fleet_.leaves_values_on_disk() || disk.pins_in(DiskStage::kSaved) > 0;
   return copies_.slot_count() + (has_any ? disk.by_row().size() : 0);
 }
 
 std::optional<GracefulStop::Saved> GracefulStop::saved_at(size_t place) const {
   const auto if_it_moves = [&](const auto& copy) -> std::optional<Saved> {
     const protocol::Record record = copy.record();
-    if (!record.pinned && fleet_.is_shutting_down()) {
+    if (!record.pinned && fleet_.leaves_values_on_disk()) {
       return std::nullopt;
     }
     return Saved{record, copies_.has_current_record(copy, began_)};
@@ -172,11 +172,12 @@ bool GracefulStop::may_go(bool is_overdue) const {
 size_t GracefulStop::copies_to_move() const {
   const Space& space = copies_.space();
   const DiskCopies& disk = copies_.disk();
-  if (fleet_.is_shutting_down()) {
+  if (fleet_.leaves_values_on_disk()) {
     return space.count(BlockState::kPinned) + disk.pins_in(DiskStage::kSaved);
   }
   return space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
-         space.count(BlockState::kPending) + disk.count(DiskStage::kSaved);
+         space.count(BlockState::kPending) + disk.count(DiskStage::kSaved) +
+         disk.count(DiskStage::kFound);
 }
 
 bool GracefulStop::is_drained() const {
@@ -195,15 +196,32 @@ bool GracefulStop::is_or_may_be_holder() const {
          });
 }
 
+size_t GracefulStop::unwritten() const {
+  return std::ranges::count_if(copies_.by_slot(),
+                               [&](const Copy& copy) { return is_unwritten(copy); });
+}
+
 size_t GracefulStop::last_copies() const {
-  return std::ranges::count_if(std::views::iota(size_t{0}, places()),
-                               [&](size_t place) { return may_be_last(place); });
+  return std::ranges::count_if(std::views::iota(size_t{0}, places()), [&](size_t place) {
+    return may_be_last(place) || (fleet_.leaves_values_on_disk() && place < copies_.slot_count() &&
+                                  is_unwritten(copies_.by_slot()[place]));
+  });
+}
+
+// An offer may become a saved copy, and an eviction may be called off.
+bool GracefulStop::is_unwritten(const Copy& copy) const {
+  if (copy.ended || copy.offers > 0 || copy.role != Role::kSaved) {
+    return !copy.ended && copy.offers > 0;
+  }
+  const DiskCopy* twin = copies_.disk().find(copy.value.id);
+  return twin == nullptr || !twin->is_saved();
 }
 
 bool GracefulStop::is_offered(size_t place) const {
   if (place >= copies_.slot_count()) {
     const DiskCopy& copy = copies_.disk().by_row()[place - copies_.slot_count()];
-    return copy.stage == DiskStage::kClaimed && (copy.row.is_pinned || !fleet_.is_shutting_down());
+    return copy.stage == DiskStage::kClaimed &&
+           (copy.row.is_pinned || !fleet_.leaves_values_on_disk());
   }
   const Copy& copy = copies_.by_slot()[place];
   return !copy.ended && copy.offers > 0;
@@ -211,7 +229,10 @@ bool GracefulStop::is_offered(size_t place) const {
 
 bool GracefulStop::may_be_last(size_t place) const {
   const auto is_elsewhere = [&](const Saved& saved) {
-    const auto has_it = [&](Incarnation one) { return can_count_on(one, saved.record.value.id); };
+    const auto has_it = [&](Incarnation one) {
+      return can_count_on(one, saved.record.value.id) ||
+             can_count_on_disk_of(one, saved.record.value.key);
+    };
     // An old record may name a holder that has been dismissed, and has not heard of that either.
     return (saved.is_current || !enforced(Safeguard::kLeaveOnCurrentRecords)) &&
            std::ranges::any_of(protocol::named(saved.record.holders), has_it);
@@ -237,6 +258,13 @@ bool GracefulStop::can_count_on(Incarnation holder, WriteId value) const {
   const auto word = partner.values.find(value);
   return partner.asked_at > last_answered_ && context_.now < partner.asked_at + kAnswerGoodFor &&
          word != partner.values.end() && word->second == Word::kHasReadIt;
+}
+
+// A last resort, since nobody can read that copy now, and its machine may have gone for good.
+bool GracefulStop::can_count_on_disk_of(Incarnation holder, const Digest& key) const {
+  const protocol::Member* member = fleet_.live_machines() == 0 ? fleet_.find(holder) : nullptr;
+  return member != nullptr && holder != context_.self && fleet_.knows_every_fence(key) &&
+         *member->pool->is_all_on_disk;
 }
 
 }  // namespace poolkv::owner

@@ -24,21 +24,25 @@ class GracefulStop {
   GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
       : context_(context), fleet_(fleet), copies_(copies), verifier_(verifier) {}
 
-  // Once the masters have been asked to move its values away. In a shutdown, only pins count below.
+  // Once the masters have been asked to move its values away. While it means to leave them on its
+  // disk, only pins are to move, and `may_go` judges only those.
   void begin();
   void ask_others();
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
+  void on_moved_away() { ++finished_moves_; }
+  uint64_t finished_moves() const { return finished_moves_; }
 
   // `is_overdue` says that its time for moving values is over.
   bool may_go(bool is_overdue) const;
   void go() { stage_ = Stage::kGone; }  // It lets no other count on it any more.
-  bool is_gone() const { return stage_ == Stage::kGone; }
-  size_t copies_to_move() const;  // A value that is in both tiers has two.
+  size_t copies_to_move() const;        // A value that is in both tiers has two.
   // Whether nothing is saved here any more, or too few machines are left to take more of it.
   bool is_drained() const;
   // Whether any copy is saved here, may yet be inherited, or is offered to an undecided write.
   bool is_or_may_be_holder() const;
+  // How many copies in memory are undecided, or are saved and not on the disk.
+  size_t unwritten() const;
   // How many values might end with it.
   size_t last_copies() const;
 
@@ -70,9 +74,11 @@ class GracefulStop {
   void verify_more(Incarnation holder, Partner& partner);
   void on_verified(Incarnation holder, WriteId value, bool is_good);
   const protocol::Value* saved_value(WriteId value) const;  // Null unless it is saved here.
+  bool is_unwritten(const Copy& copy) const;
   bool is_offered(size_t place) const;
   bool may_be_last(size_t place) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
+  bool can_count_on_disk_of(Incarnation holder, const Digest& key) const;
 
   const Context& context_;
   Fleet& fleet_;
@@ -83,6 +89,7 @@ class GracefulStop {
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;
   size_t next_place_ = 0;
+  uint64_t finished_moves_ = 0;
 };
 
 }  // namespace poolkv::owner

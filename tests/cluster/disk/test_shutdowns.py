@@ -1,0 +1,80 @@
+"""A fleet shuts down even if its disks are too small, or its owners have only just started."""
+
+import os
+import signal
+
+import pytest
+
+from harness import KIB, MIB, metric, payload, put_eventually, wait_until
+from reboots import Start, boot, contents, shut_down, start_with_disks
+
+PINS = {f"pin/{number}": payload(-number, 64 * KIB) for number in range(12)}
+
+
+def test_a_value_of_over_a_quarter_of_the_disk_outlasts_a_shutdown(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB")
+    large = {"large": payload(1, 6 * MIB)}
+    put_eventually(fleet.connect(0), "large", large["large"])
+    shut_down(fleet.owners)
+    boot(fleet.owners)
+    assert contents(fleet.owners[1], large) == large
+
+
+@pytest.mark.parametrize(("size", "count"), [(64 * KIB, 100), (0, 1500)])
+def test_disks_that_cannot_hold_their_pools_keep_the_pins_and_what_fits(
+    start_cluster: Start, size: int, count: int
+) -> None:
+    fleet = start_with_disks(start_cluster, "4MiB")
+    values = {f"{number}": payload(number, size) for number in range(count)}
+    with fleet.connect(0) as store:
+        for key, value in (values | PINS).items():
+            put_eventually(store, key, value, pin=key in PINS)
+    with fleet.following_events() as events:
+        shut_down(fleet.owners)
+        boot(fleet.owners)
+        fleet.tool("wait")
+        assert contents(fleet.owners[1], PINS) == PINS
+        found = contents(fleet.owners[1], values)
+        kept = {key: value for key, value in found.items() if value is not None}
+        assert kept.items() <= values.items()
+        assert len(kept) > count / 3
+        assert not [event for event in events() if event["event"] == "loss"]
+
+
+def test_heirs_that_are_stopped_before_they_join_write_their_pools_out(
+    start_cluster: Start,
+) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", flags="--disk-write-limit 1B")
+    values = {f"{number}": payload(number, 64 * KIB) for number in range(24)} | PINS
+    with fleet.connect(0) as store:
+        for key, value in values.items():
+            put_eventually(store, key, value, pin=key in PINS)
+    wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "pools are kept")
+    fleet.masters[0].kill()
+    for owner in fleet.owners:
+        owner.stop_for_restart()
+        owner.restart()
+    wait_until(lambda: all("started with" in owner.log() for owner in fleet.owners), "they run")
+    for owner in fleet.owners:
+        os.kill(owner.pid, signal.SIGTERM)
+    wait_until(lambda: all("away for" in owner.log() for owner in fleet.owners), "they stop")
+    boot(fleet.masters)
+    assert not any(owner.exit_status() for owner in fleet.owners)
+    for keeper in fleet.keepers:
+        keeper.kill()
+    boot(fleet.owners)
+    assert contents(fleet.owners[1], values) == values
+
+
+def test_a_small_disk_evicts_nothing_that_a_large_one_has(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    large, small = fleet.owners
+    small.restart(small.argv_with("--disk-size", "1MiB"))
+    wait_until(small.is_ready, "it has joined")
+    values = {f"{number}": payload(number, 64 * KIB) for number in range(48)}
+    with fleet.connect(0) as store:
+        for key, value in values.items():
+            put_eventually(store, key, value)
+    shut_down(fleet.owners)
+    boot(fleet.owners)
+    assert contents(large, values) == values

@@ -1,0 +1,196 @@
+// Stops that meet an inheritance or a bad disk must end, and lose nothing.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class HardStops : public testing::Test {
+ protected:
+  static constexpr uint32_t kSize = 32 * kKiB;
+  static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
+
+  explicit HardStops(size_t owners = 2, bool has_keepers = false)
+      : rig_(owners, 2s, has_keepers, 4 * Rig::kPoolBytes) {}
+
+  static Digest key(uint64_t number) { return {number << 54, number}; }
+
+  void put_more(uint64_t count, bool pin = false) {
+    for (; count > 0; --count) {
+      protocol::Commit request = rig_.reserve(key(++last_), kSize).value();
+      request.pin = pin;
+      ASSERT_TRUE(rig_.call(0, request));
+      rig_.pass(10ms);
+    }
+    rig_.pass(1s);
+  }
+
+  uint64_t count_readable() {
+    uint64_t count = 0;
+    for (uint64_t number = 1; number <= last_; ++number) {
+      const protocol::Read read{
+          .deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key(number)}};
+      const auto done = std::get<protocol::ReadDone>(rig_.call(0, read).value());
+      count += is_leased(done.results.at(0).status) ? 1 : 0;
+    }
+    return count;
+  }
+
+  template <class Condition>
+  bool within(Duration span, Condition condition) {
+    for (const Time end = rig_.now() + span; rig_.now() < end; rig_.pass(50ms)) {
+      if (condition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool goes(size_t host, Duration span = 5s, bool is_overdue = false) {
+    rig_.owner(host).leave();
+    return within(span, [&] { return rig_.owner(host).try_to_go(is_overdue, rig_.now()); });
+  }
+
+  void write_nothing_more() {
+    rig_.owner(0).set_disk_write_limit(1);
+    rig_.owner(1).set_disk_write_limit(1);
+  }
+
+  bool both_go(Duration span) {
+    return within(span, [&] {
+      const bool has_first_gone = rig_.owner(0).try_to_go(false, rig_.now());
+      return rig_.owner(1).try_to_go(false, rig_.now()) && has_first_gone;
+    });
+  }
+
+  void stop_both() {
+    rig_.owner(0).leave();
+    rig_.owner(1).leave();
+  }
+
+  void boot_both() {
+    rig_.restart(0);
+    rig_.restart(1);
+    ASSERT_TRUE(within(5s, [&] {
+      return std::ranges::none_of(rig_.master().status(rig_.now()).owners, protocol::is_reclaiming,
+                                  &protocol::OwnerStatus::member);
+    }));
+  }
+
+  Rig rig_;
+  uint64_t last_ = 0;
+};
+
+class HardStopsWithKeepers : public HardStops {
+ protected:
+  HardStopsWithKeepers() : HardStops(2, /*has_keepers=*/true) {}
+
+  void expect_latest_on_both_disks(uint64_t count) {
+    for (uint64_t age = 0; age < count; ++age) {
+      EXPECT_NE(rig_.drive(0).row_of(key(last_ - age)), nullptr);
+      EXPECT_NE(rig_.drive(1).row_of(key(last_ - age)), nullptr);
+    }
+  }
+};
+
+class HardStopsAmongThree : public HardStops {
+ protected:
+  HardStopsAmongThree() : HardStops(3) {}
+};
+
+TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedBeforeTheirClaimsWriteTheirPoolsOut) {
+  write_nothing_more();
+  put_more(8);
+  put_more(8, /*pin=*/true);
+  rig_.hold_checks(true);
+  rig_.restart(0, {});
+  rig_.restart(1, {});
+  stop_both();
+  EXPECT_FALSE(goes(0, 15s, /*is_overdue=*/true));
+  rig_.hold_checks(false);
+  ASSERT_TRUE(both_go(8s));
+  expect_latest_on_both_disks(last_);
+}
+
+TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom) {
+  put_more(5 * kInAPool);
+  write_nothing_more();
+  put_more(32);
+  rig_.hold_checks(true);
+  rig_.restart(0, {});
+  rig_.restart(1, {});
+  rig_.pass(1s);
+  stop_both();
+  rig_.set_latency(0, 50ms);
+  rig_.set_latency(1, 50ms);
+  rig_.hold_checks(false);
+  ASSERT_TRUE(both_go(30s));
+  expect_latest_on_both_disks(32);
+}
+
+TEST_F(HardStops, AShutdownOutlastsAPauseOfEveryDisk) {
+  for (const Duration pause : {3s, 25s}) {
+    write_nothing_more();
+    put_more(16);
+    rig_.drive(0).set_hanging(true);
+    rig_.drive(1).set_hanging(true);
+    stop_both();
+    EXPECT_FALSE(both_go(pause));
+    rig_.drive(0).set_hanging(false);
+    rig_.drive(1).set_hanging(false);
+    ASSERT_TRUE(both_go(5s));
+    boot_both();
+    EXPECT_EQ(count_readable(), last_);
+    rig_.pass(10s);
+  }
+}
+
+TEST_F(HardStops, AClosingThatHasHungIsTriedAgain) {
+  put_more(16);
+  ASSERT_TRUE(goes(0));
+  rig_.drive(0).set_hanging(true);
+  rig_.restart(0);
+  rig_.pass(7s);
+  rig_.drive(1).set_hanging(true);
+  stop_both();
+  EXPECT_FALSE(both_go(15s));
+  rig_.drive(1).set_hanging(false);
+  EXPECT_TRUE(both_go(15s));
+  EXPECT_TRUE(rig_.drive(1).label().is_closed_cleanly);
+}
+
+TEST_F(HardStops, AnOwnerWithABadDiskCountsOnOneThatWasClosed) {
+  write_nothing_more();
+  put_more(8);
+  put_more(8, /*pin=*/true);
+  rig_.drive(1).set_failing(true);
+  ASSERT_TRUE(goes(0));
+  ASSERT_TRUE(goes(1, 15s));
+  rig_.drive(1).set_failing(false);
+  boot_both();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(HardStops, AnOwnerWithABadDiskDoesNotCountOnOneThatWentUnwritten) {
+  write_nothing_more();
+  put_more(8);
+  rig_.drive(0).set_holding_writes(true);
+  rig_.drive(1).set_failing(true);
+  ASSERT_TRUE(goes(0, 15s));
+  EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
+}
+
+TEST_F(HardStopsAmongThree, DeletesDoNotPassForTheProgressOfADisk) {
+  write_nothing_more();
+  put_more(16);
+  rig_.drive(0).set_hanging(true);
+  uint64_t deleted = 0;
+  while (!goes(0, 3s) && deleted < last_) {
+    ASSERT_TRUE(rig_.call(1, protocol::Erase{{}, rig_.now() + 5s, {key(++deleted)}}));
+  }
+  EXPECT_LE(deleted, 4);
+}
+
+}  // namespace
+}  // namespace poolkv
