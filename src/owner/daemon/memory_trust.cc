@@ -56,7 +56,7 @@ MemoryTrust::MemoryTrust(const pool::Pool& pool, std::string_view setting,
   if (doubt) {
     spdlog::info("workers verify each view, since {}", *doubt);
   } else {
-    spdlog::info("trusting this host's memory to correct errors, so workers verify no view");
+    spdlog::info("trusting this host's memory to correct errors, so few views are verified");
   }
 }
 
