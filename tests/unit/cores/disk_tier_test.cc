@@ -458,6 +458,7 @@ TEST_F(KeptPoolAndDisk, ANewDiskBehindAKeptPoolGetsAllOfIt) {
   put_more(kInAPool * 3 / 4);
   rig_.drive(1) = MemoryDrive(kOnADisk * kSize);
   rig_.restart(1, {});
+  rig_.owner(1).set_disk_write_limit(kKiB);  // It is a repair.
   rig_.pass(5s);
   EXPECT_EQ(rig_.drive(1).rows().size(), last_ + 1) << "the rig has put one too";
 }

@@ -232,8 +232,7 @@ void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
         !protocol::names(record->holders, holder)) {
       return WriteOutcome::kTimedOut;
     }
-    const auto has_none = [&](Incarnation one) { return one == holder || roster_.is_gone(one); };
-    if (std::ranges::all_of(named(record->holders), has_none)) {
+    if (roster_.is_last_holder(record->holders, holder)) {
       end_value(*record, effect);
       effect.event = EventKind::kLoss;
     } else {
