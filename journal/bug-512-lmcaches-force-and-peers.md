@@ -1,4 +1,4 @@
-# Bug 530: LMCache could hand us wrong bytes after a forced clear, or from a peer
+# Bug 512: LMCache could hand us wrong bytes after a forced clear, or from a peer
 
 **Found by** a tester of the clients, by reading.
 
