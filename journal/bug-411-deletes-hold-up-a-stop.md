@@ -6,4 +6,5 @@
 
 **The fix.** Only finished writes, moves and claims are progress. The log says so if it is the disk that keeps the owner. It costs nothing.
 
-**The test** is `HardStopsAmongThree.DeletesDoNotPassForTheProgressOfADisk`.
+**The test** is `HardStopsAmongThree.DeletesDoNotPassForTheProgressOfADisk`. The first fix forgot to count the writes, and so drained any disk that took
+over ten seconds: `NothingIsDrainedFromADiskThatIsOnlySlow` shows that.

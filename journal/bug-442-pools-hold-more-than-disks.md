@@ -6,8 +6,9 @@
 
 **The fix.** Once no machine takes copies, an unpinned value is evicted if a whole lap of writing has changed nothing and found no room for it. In format 12
 that ends only the asker's copy while another holder remains, since its disk may be larger.
+The tester's second case still ran for minutes, since a disk that lacked rows freed one for each commit. At a stop it now frees a 64th of them at a time.
 
-**Tests.** `test_disks_that_cannot_hold_their_pools_keep_the_pins_and_what_fits` and `test_a_small_disk_evicts_nothing_that_a_large_one_has`.
+**Tests.** `HardStops.RowsAreFreedManyAtATime`, `test_disks_that_cannot_hold_their_pools_keep_the_pins_and_what_fits` and `test_a_small_disk_evicts_nothing_that_a_large_one_has`.
 
 **The cost.** Those values end, where an operator could have started an owner for them. A copy that is given up alone is told as a `bad_copy` event.
 Pins that fit no disk still keep their last holder.

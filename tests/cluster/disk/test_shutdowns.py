@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from harness import KIB, MIB, metric, payload, put_eventually, wait_until
+from harness import KIB, MIB, complaint, metric, payload, put_eventually, wait_until
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 PINS = {f"pin/{number}": payload(-number, 64 * KIB) for number in range(12)}
@@ -78,3 +78,27 @@ def test_a_small_disk_evicts_nothing_that_a_large_one_has(start_cluster: Start) 
     shut_down(fleet.owners)
     boot(fleet.owners)
     assert contents(large, values) == values
+
+
+def test_a_drain_takes_the_place_of_a_holder_that_has_shut_down(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", owners=3)
+    awaited, leaver, target = fleet.owners
+    machine = awaited.argv[awaited.argv.index("--machine") + 1]
+    target.restart(target.argv_with("--machine", machine))
+    wait_until(target.is_ready, "it has joined")
+    store = fleet.connect(0)
+
+    def is_placed() -> bool:
+        put_eventually(store, "key", b"value")
+        return set(store.where("key").owners) == {awaited.name, leaver.name}
+
+    wait_until(is_placed, "the first two hold the value")
+    shut_down([awaited])
+    # One machine is too few for the drain to finish. Repairs would wait for 60 s.
+    assert "still leaving" in complaint(
+        "poolkv", "drain", leaver.name, "--timeout", "1s", "--dir", fleet.dir
+    )
+    os.kill(leaver.pid, signal.SIGTERM)
+    wait_until(lambda: not leaver.is_running(), "it has ended", patience=40)
+    assert not leaver.exit_status()
+    assert contents(target, ["key"]) == {"key": b"value"}

@@ -181,6 +181,38 @@ TEST_F(HardStops, AnOwnerWithABadDiskDoesNotCountOnOneThatWentUnwritten) {
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
 }
 
+TEST_F(HardStopsAmongThree, NothingIsDrainedFromADiskThatIsOnlySlow) {
+  write_nothing_more();
+  put_more(96);
+  const uint64_t pulls = rig_.pulls();
+  MemoryDrive& drive = rig_.drive(0);
+  drive.set_hanging(true);
+  int turns = 0;
+  for (; turns < 100 && !goes(0, 1500ms); ++turns) {
+    drive.set_hanging(false);
+    drive.work_for(rig_.owner(0), rig_.now());
+    drive.set_hanging(true);
+  }
+  EXPECT_GT(turns, 10);
+  EXPECT_TRUE(drive.label().is_closed_cleanly);
+  EXPECT_EQ(rig_.pulls(), pulls);
+}
+
+TEST_F(HardStops, RowsAreFreedManyAtATime) {
+  const uint64_t rows = rig_.drive(0).pages();
+  for (uint64_t number = 1; number <= rows + 512; ++number) {
+    if (number == rows) {
+      rig_.drive(0).set_holding_writes(true);
+    }
+    ASSERT_TRUE(rig_.call(0, rig_.reserve({number << 48, ~number}, 0).value()));
+    rig_.pass(1ms);
+  }
+  rig_.set_latency(0, 100ms);
+  stop_both();
+  rig_.drive(0).set_holding_writes(false);
+  EXPECT_TRUE(both_go(8s));
+}
+
 TEST_F(HardStopsAmongThree, DeletesDoNotPassForTheProgressOfADisk) {
   write_nothing_more();
   put_more(16);

@@ -17,7 +17,11 @@ bool DiskEvictor::make_room(uint64_t pages) {
     return false;
   }
   stretch_.in_the_way.clear();
-  const uint64_t wanted = std::max(disk_.pages() / kDiskPerHeadroom, free_before + pages);
+  // A stop cannot wait for a commit for each row that it lacks.
+  const bool lacks_rows =
+      is_stopping_ && pages > 0 && !disk_.has_free_row() && disk_.by_row().size() >= disk_.pages();
+  const uint64_t headroom = disk_.pages() / kDiskPerHeadroom + (lacks_rows ? free_before : 0);
+  const uint64_t wanted = std::max(headroom, free_before + pages);
   for (size_t tries = 0;
        tries < kMostDiskVictimsAtOnce && disk_.free_pages() + pages_coming() < wanted; ++tries) {
     DiskCopy* victim = disk_.next_victim();

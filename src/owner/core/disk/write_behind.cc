@@ -114,6 +114,7 @@ void WriteBehind::skip(const Copy& source) {
 
 void WriteBehind::on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result) {
   window_.leave(source.value.size);
+  finished_writes_ += result == DiskResult::kDone ? 1 : 0;
   if (result == DiskResult::kMismatch) {
     scrubber_.suspect(source.value.id);
   } else if (result != DiskResult::kDone) {
