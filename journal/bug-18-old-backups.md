@@ -46,3 +46,13 @@ That argument had a wrong step. After a power cut the owners come back under the
 `test_a_new_owner_takes_no_answer_from_a_backup_that_no_witness_reaches` asserts that. No snapshot replaces what a backup has applied any more.
 
 The argument does hold if most of the backup's owners have restarted and all who know better are unheard. That is now [an assumption](roll-call.md#a-backup-whose-witnesses-are-all-gone), and test_forks.py shows what follows when it fails.
+
+## Reopened
+
+The assumption was wider than the proof. Command lines are on no disk, so they do not go back in time with one. A master now waits for every name that it lists and its disk does not know,
+and a new owner abstains while half of the masters that it lists are silent and unknown to the one that asks. `test_the_founders_old_disk_begins_no_history` has both.
+
+**What failed.** At first an owner counted only once it had chosen a fleet. The simulator stalled in one seed of twenty, with masters that had yet to learn their fleet's id.
+
+**Still open.** If the master and the owners all list only the old members, and those owners have neither a disk nor a kept pool, the backup elects. That case of the test is expected to fail.
+A small file of sightings on every owner would end it, and has not been tried.

@@ -1,4 +1,11 @@
-# Bug 420: a put after a removal is refused
+# Bug 420: a put after a removal was refused
 
-A tester of the masters found such puts "timed out" at once. The owner still had the removed id, which the shard refuses.
-It is open. Repeating every such put also delayed the prompt refusal by a shard that has not heard of the upgrade. **Test:** `test_removed_namespaces.py`.
+**Found by** a tester of the masters: such puts "timed out" at once.
+
+**The cause.** The owner still had the removed id, which the shard refuses.
+
+**The fix.** That refusal has an outcome of its own, `kOutdated`, on which the owner binds the put anew.
+
+**What failed.** Repeating every put that had `kTimedOut` also delayed the prompt refusal by a shard that has not heard of the upgrade.
+
+**The test.** `test_a_put_just_after_a_removal_is_saved`.

@@ -8,10 +8,11 @@
 namespace poolkv::admin {
 namespace {
 
-bool do_owners_know(const Access& access, const std::string& name) {
+bool is_known_to_owners_and_shards(const Access& access, const std::string& name) {
   const Result<FleetStatus> status = fetch_status(access);
   return status && std::ranges::any_of(status->namespaces, [&](const auto& space) {
-           return space.entry.name == name && space.is_known_to_owners;
+           return space.entry.name == name && space.is_known_to_owners &&
+                  space.entry.changed_at <= status->fences_hold_through;
          });
 }
 
@@ -41,10 +42,10 @@ Result<> set_quotas(const Access& access, const std::string& name,
   if (Result<> given = give_order(access, order, patience); !given) {
     return given;
   }
-  while (!do_owners_know(access, name)) {
+  while (!is_known_to_owners_and_shards(access, name)) {
     if (Clock::now() >= deadline) {
       return Error{ErrorCode::kRetry,
-                   "the quotas are set, but not every owner has heard yet; see `poolkv status`"};
+                   "the quotas are set, but not every node has heard yet; see `poolkv status`"};
     }
     std::this_thread::sleep_for(50ms);
   }

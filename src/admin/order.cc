@@ -48,6 +48,7 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
   Result<protocol::FleetId> fleet = intended_fleet(access);
   Session session(access);
   size_t sent = 0;
+  bool was_overtaken = false;
   std::optional<protocol::OrderResult> verdict;
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
@@ -58,12 +59,22 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
         verdict = {.error = protocol::kNamespacesNeedUpgrade};  // Its link may lack the order.
         return;
       }
+      if (sent == 0) {
+        order.given_at = status->version;
+      }
       session.send(link, order);
-      if (sent++ == 0) {
+      if (sent++ == 0 && !was_overtaken) {
         deadline = std::max(deadline, Clock::now() + kPatienceWithAnswer);
       }
     } else if (result != nullptr && result->nonce == order.nonce && !verdict) {
-      verdict = *result;
+      if (result->error == protocol::kOrderOvertaken) {  // But it is still wanted.
+        was_overtaken = true;
+        sent = 0;
+        order.nonce = entropy();
+        session.send(link, protocol::AskStatus{});
+      } else {
+        verdict = *result;
+      }
     }
   };
   while (!session.run_until([&] { return verdict.has_value(); }, Clock::now() + kRetryInterval)) {

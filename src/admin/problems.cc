@@ -118,7 +118,7 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
            "other master is being replaced";
   }
   if (master.disk_stalled) {
-    return "has a disk that is stalled or full";
+    return "has a disk that is stalled or full, or has lost its files; its log says which";
   }
   if (master.outdated > 0) {
     return fmt::format(

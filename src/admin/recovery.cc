@@ -5,7 +5,6 @@
 namespace poolkv::admin {
 namespace {
 
-using consensus::has_name_of;
 using protocol::MasterInfo;
 using protocol::MasterStatus;
 using protocol::ReplicaStatus;
@@ -43,18 +42,25 @@ consensus::Logs logs_of(const std::vector<MasterStatus>& answers, GroupId group)
   return logs;
 }
 
+// The tool cannot ask a former host, so it leaves the verdict to the masters that can.
+bool is_heard_by_masters(const std::vector<MasterStatus>& answers, MasterId disk) {
+  const auto hears_it = [&](const auto& any) { return consensus::contains(*any.linked, disk); };
+  const auto finds_loss = [](const auto& any) { return *any.has_lost_groups; };
+  return std::ranges::any_of(answers, hears_it) && std::ranges::none_of(answers, finds_loss);
+}
+
 // The masters' own rule, applied from outside, since a master with no replica says nothing.
-bool is_lost(const std::vector<MasterStatus>& answers, const std::vector<MasterId>& gone,
-             GroupId group) {
+bool is_lost(const std::vector<MasterStatus>& answers, GroupId group) {
   // A name that is no master's counts too: a replica that was down may not know of its removal.
   const std::vector<MasterInfo>& masters = newest(answers).masters;
+  const consensus::Logs logs = logs_of(answers, group);
   const auto is_gone = [&](MasterId disk) {
-    return std::ranges::none_of(masters, [&](const MasterInfo& master) {
-      return have_same_name(master.id, disk) && !has_name_of(gone, disk) &&
-             answer_of(answers, master) == nullptr;
-    });
+    return (logs.contains(disk) || !is_heard_by_masters(answers, disk)) &&
+           std::ranges::none_of(masters, [&](const MasterInfo& master) {
+             return have_same_name(master.id, disk) && answer_of(answers, master) == nullptr;
+           });
   };
-  const consensus::Census census = take_census(logs_of(answers, group), is_gone);
+  const consensus::Census census = take_census(logs, is_gone);
   return census.voters.empty() ? std::ranges::all_of(masters, is_gone, &MasterInfo::id)
                                : census.is_lost;
 }
@@ -106,7 +112,7 @@ bool has_doubted_group(const std::vector<MasterStatus>& answers) {
 
 }  // namespace
 
-Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
+Diagnosis diagnose(const Survey& survey) {
   const std::vector<MasterStatus>& answers = survey.answers;
   Diagnosis diagnosis{.has_doubted_group = has_doubted_group(answers)};
   for (size_t number = 0; number < newest(answers).shard_map.size(); ++number) {
@@ -115,7 +121,7 @@ Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
       continue;
     }
     diagnosis.stopped.push_back(group);
-    if (is_lost(answers, gone, group)) {
+    if (is_lost(answers, group)) {
       diagnosis.lost.push_back(group);
     }
     const auto never = [](MasterId) { return false; };

@@ -18,8 +18,7 @@ struct Diagnosis {
   bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
 };
 
-// `gone` has an id of each name that the operator gives up. Those count as having forgotten.
-Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone = {});
+Diagnosis diagnose(const Survey& survey);
 // One for each master that waits for somebody.
 std::vector<RollCall> roll_calls(const Survey& survey);
 Fork find_fork(const std::vector<protocol::MasterStatus>& answers);

@@ -51,6 +51,8 @@ std::string sentence_for(const protocol::RollCall& call) {
         "bring them back, or only if they are gone for good run {} on each waiting master's host",
         owners.size() > kMostNamed ? "what `poolkv recover --masters` prints"
                                    : "`" + command_for(call.awaited) + "`");
+  } else if (!masters.empty()) {
+    advice += ", and list in --masters no name that was never added";
   }
   if (!owners.empty()) {
     advice +=

@@ -117,6 +117,7 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
     case kHolderFenced:
       return refused("an owner that held a copy restarted during the write; try again");
     case kKeyTaken:
+    case kOutdated:
     case kUnverified:
       return refused(
           "the key has a value, but not all of its holders could show a good copy in time; try "

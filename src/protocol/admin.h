@@ -52,7 +52,12 @@ struct Order {
   std::string address;  // Of a new master.
   uint64_t nonce = 0;   // If it is not zero, a second copy does nothing, and is answered alike.
   Since<Format::k11, QuotaChange> quota_change;
+  // The root's version before the first copy was sent. An order that was given up may arrive after
+  // its repetition, so none takes effect once a later one for its name has been decided.
+  HintSince<Format::k12, LogIndex> given_at;
 };
+
+inline constexpr std::string_view kOrderOvertaken = "a later order has overtaken this one";
 
 struct OrderResult {
   uint64_t nonce = 0;
@@ -154,6 +159,9 @@ struct MasterStatus {
   HintSince<Format::k11, std::string> zone;
   HintSince<Format::k11, std::vector<NamespaceStatus>> namespaces;  // By id.
   HintSince<Format::k12, StopIntent> stop;
+  // The disks that it has links to. A former host may be among them, which no tool would ask.
+  HintSince<Format::k12, std::vector<MasterId>> linked;
+  HintSince<Format::k12, bool> has_lost_groups;  // By its own census.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

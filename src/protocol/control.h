@@ -31,7 +31,8 @@ struct CheckIn {
   Time sent;                   // By the owner's clock.
   // Only its disk has told it of that fleet. To join another would cost it nothing.
   HintSince<Format::k11, bool> is_unattached;
-  HintSince<Format::k12, bool> is_opening_disk;  // It cannot tell yet what it has seen.
+  // From a roll call, since its disk, or masters that it has yet to hear, may know better.
+  HintSince<Format::k12, bool> abstains;
 };
 
 // How one voter's log compares with what an owner has seen of the group.

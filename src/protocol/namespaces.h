@@ -115,7 +115,7 @@ class Generations {
 
 inline constexpr uint64_t kNoQuota = UINT64_MAX;
 
-// What the root keeps for a namespace. Both indexes are of its log.
+// What the root keeps for a namespace. The indexes are of its log.
 struct Namespace {
   std::string name;
   NamespaceId id{};
@@ -124,6 +124,7 @@ struct Namespace {
   uint32_t removals = 0;  // So many namespaces have had this id, and been removed.
   uint64_t quota = kNoQuota;
   uint64_t pin_quota = kNoQuota;
+  HintSince<Format::k12, LogIndex> made_at;  // It was empty then, as after a clear.
 
   bool is_free() const { return name.empty() && id != kDefaultNamespace; }
   bool operator==(const Namespace&) const = default;

@@ -1,5 +1,6 @@
 // How quotas are kept. The root's leader counts what each namespace takes up. It tells the owners,
-// which evict by that, and it admits each pin that falls under a quota.
+// which evict by that, and it admits each pin that falls under a quota. A shard refuses such a
+// pin without a grant.
 #pragma once
 
 #include <vector>

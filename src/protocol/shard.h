@@ -38,6 +38,7 @@ struct Put {
   uint64_t floor = 0;
   Since<Format::k11, NamespaceId> space;
   Since<Format::k11, uint32_t> removals;  // Of that id. It is refused if the shard knows otherwise.
+  HintSince<Format::k12, bool> is_granted;  // Room in its namespace's pin quota: see quotas.h.
 };
 
 struct Delete {
@@ -69,6 +70,7 @@ struct Pin {
   Digest key;
   WriteId value;
   uint64_t floor = 0;
+  HintSince<Format::k12, bool> is_granted;
 };
 
 // A Repair has failed here, so the leader need not wait for it.

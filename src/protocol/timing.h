@@ -42,4 +42,9 @@ inline constexpr Duration kRepairAfterRestart = 60s;
 // How long a copy waits to hear of its put before it asks the shard to decide against it.
 inline constexpr Duration kPlacementLease = 8s;
 
+// An owner sends a pin for only so long after it has asked for room in the quota.
+inline constexpr Duration kPinGrantLasts = 3s;
+// The root keeps that room until a link that carried the pin has delivered it, or has ended.
+inline constexpr Duration kPinGrantRemembered = 8s;
+
 }  // namespace poolkv::protocol

@@ -14,6 +14,7 @@ bool has_seen_beyond(const std::vector<ObservedCommit>& observed_commits, EntryI
 void RollCall::take(const Attendance& attendance) {
   present_ = attendance.present;
   absent_ = attendance.missing;
+  awaits_strangers_ = attendance.lacks_strangers;
   if (present_ == 0) {
     absent_.insert(absent_.end(), attendance.silent.begin(), attendance.silent.end());
   }
@@ -35,7 +36,7 @@ std::span<const std::string> RollCall::awaited_owners() const {
 }
 
 bool RollCall::allows_floor(bool most_voters_have_floors) const {
-  return (awaited_owners().empty() || most_voters_have_floors) &&
+  return ((awaited_owners().empty() && !awaits_strangers_) || most_voters_have_floors) &&
          (!lacks_seen_entries_ || !enforced(Safeguard::kAwaitSeenEntries));
 }
 

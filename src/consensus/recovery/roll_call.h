@@ -6,6 +6,9 @@
 // - Owners. Of those that this master's root lists, more have checked in than live ones are
 //   missing. Or else most of the group's voters have floors already, which the best log reaches.
 //   They may still need this replica's log, and owners cannot find a master that has just moved.
+//   One abstains while its disk, or most of the masters that it lists, may know better.
+// - Strangers. Every name on this master's command line is known to its disk, or is linked. One old
+//   disk could otherwise be all that is left of a smaller fleet. Floors excuse this clause too.
 // - Entries. No linked owner has seen an entry beyond the best log heard, in any group of this
 //   master that lacks a floor. One group that has gone back in time shows that the disk has.
 //   Nor is a floor replaced against an owner's word.
@@ -27,6 +30,7 @@ struct Attendance {
   size_t present = 0;
   std::vector<std::string> missing;
   std::vector<std::string> silent;  // Missing too, but they were so before the restart.
+  bool lacks_strangers = false;
 };
 
 bool has_seen_beyond(const std::vector<ObservedCommit>& observed_commits, EntryId best);
@@ -40,6 +44,7 @@ class RollCall {
 
   // Those whose check-ins would help. Empty once enough have come.
   std::span<const std::string> awaited_owners() const;
+  bool awaits_strangers() const { return awaits_strangers_; }
   bool allows_floor(bool most_voters_have_floors = false) const;
 
  private:
@@ -48,6 +53,7 @@ class RollCall {
   size_t present_ = 0;
   std::vector<std::string> absent_;
   std::set<std::string> excused_;
+  bool awaits_strangers_ = false;
   bool lacks_seen_entries_ = false;
 };
 

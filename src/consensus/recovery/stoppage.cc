@@ -36,6 +36,7 @@ Stoppage find_stoppage(const Context& context,
   });
   if (found.waiting > 0) {
     std::ranges::copy(context.roll_call.awaited_owners(), std::back_inserter(found.awaited_owners));
+    found.awaits_strangers = context.roll_call.awaits_strangers();
   }
   // A master that the root has dismissed hears of no later change, so its list means nothing.
   if (const auto root = context.placements.find(kRootGroup);

@@ -19,6 +19,7 @@ struct Stoppage {
   // The voters that must answer before some group can recover from the restart of its majority.
   std::vector<MasterId> awaited;
   std::vector<std::string> awaited_owners;
+  bool awaits_strangers = false;  // See roll_call.h.
   std::vector<MasterId> linked;   // The disks that are connected, and this one.
   std::vector<MasterId> unheard;  // The masters of whose names no disk is.
   // Whom an order to recover has to name: the awaited, and the unheard, since they may know better.

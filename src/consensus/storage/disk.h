@@ -34,6 +34,8 @@ class Disk {
   // headway.
   virtual void append(Bytes bytes) = 0;
   virtual Position durable() const = 0;
+  // False while some of what it has written is not where the next run would look for it.
+  virtual bool is_whole() const { return true; }
   // Nothing before `position` is needed any more.
   virtual void trim(Position position) = 0;
 

@@ -85,11 +85,11 @@ std::optional<std::string> find_damage(const Path& folder,
       return snapshot_path(folder, group).string();
     }
   }
-  const Position whole_until =
-      read_segments(folder, *manifest, [](Position, ByteSpan) {}).whole_until;
-  if (whole_until < manifest->log_end) {
-    return "the log in " + folder.string() + ", at byte " + std::to_string(whole_until) + " of " +
-           std::to_string(manifest->log_end) + ",";
+  // Each write is synced before the next, so records beyond a gap show damage as the manifest does.
+  const SegmentsRead log = read_segments(folder, *manifest, [](Position, ByteSpan) {});
+  if (const Position end = std::max(log.end, manifest->log_end); log.whole_until < end) {
+    return "the log in " + folder.string() + ", at byte " + std::to_string(log.whole_until) +
+           " of " + std::to_string(end) + ",";
   }
   return std::nullopt;
 }
@@ -177,15 +177,30 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(const Path& folder, const std::
     return manifest.error();
   }
   return std::unique_ptr<FileDisk>(
-      new FileDisk(std::move(*lock), folder, *label, std::move(*manifest), events));
+      new FileDisk(std::move(*lock), folder, *label, std::move(*manifest), events, id_files));
 }
 
-FileDisk::FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events)
+FileDisk::FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events,
+                   const std::vector<std::string>& id_files)
     : lock_(std::move(lock)),
       folder_(std::move(folder)),
       label_(folder_, std::move(label)),
       snapshots_(folder_, label_, events),
-      log_(folder_, label_, events, std::move(manifest), [this] { return snapshots_.count(); }) {}
+      log_(folder_, label_, events, std::move(manifest), [this] { return snapshots_.count(); }),
+      watch_(
+          folder_ / kManifestFile, [this, id_files] { return files(id_files); }, events) {}
+
+std::vector<Path> FileDisk::files(const std::vector<std::string>& id_files) {
+  std::vector<Path> paths = snapshots_.files();
+  if (!paths.empty()) {
+    for (const std::string& name : id_files) {
+      paths.push_back(folder_ / name);
+    }
+  }
+  paths.push_back(folder_ / kLabelFile);
+  std::ranges::copy(log_.files(), std::back_inserter(paths));
+  return paths;
+}
 
 Result<> FileDisk::make_founder(const std::string& master_name) {
   return label_.set_id(founder_id(master_name));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consensus/storage/file_log.h"
+#include "consensus/storage/folder_watch.h"
 #include "consensus/storage/snapshot_files.h"
 
 namespace poolkv::consensus {
@@ -30,6 +31,7 @@ class FileDisk final : public Disk {
   }
   void append(Bytes bytes) override { log_.append(std::move(bytes)); }
   Position durable() const override { return log_.durable(); }
+  bool is_whole() const override { return watch_.is_whole(); }
   void trim(Position position) override { log_.trim(position); }
   void save(GroupId group, std::unique_ptr<Snapshot> snapshot) override {
     snapshots_.save(group, std::move(snapshot));
@@ -37,13 +39,17 @@ class FileDisk final : public Disk {
   std::optional<SaveResult> take_save_result() override { return snapshots_.take_result(); }
 
  private:
-  FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events);
+  FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events,
+           const std::vector<std::string>& id_files);
+
+  std::vector<Path> files(const std::vector<std::string>& id_files);
 
   const Fd lock_;
   const Path folder_;
   LabelFile label_;
   SnapshotFiles snapshots_;
   FileLog log_;
+  FolderWatch watch_;
 };
 
 }  // namespace poolkv::consensus

@@ -22,6 +22,7 @@ constexpr uint64_t kMostGrowth = 256 * kKiB;
 SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
                            const std::function<void(Position, ByteSpan)>& add) {
   Position whole_until = manifest.log_start;
+  Position end = whole_until;
   std::vector<std::pair<Path, uint64_t>> used_bytes;
   std::optional<RecordReader> before_the_gap;
   for (Position position : list_segments(folder)) {
@@ -34,6 +35,7 @@ SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
         whole_until = std::max(whole_until, position + record->size());
       }
       position += record->size();
+      end = std::max(end, position);
     }
     if (const auto used = reader.end_of_records()) {
       used_bytes.emplace_back(path, *used);
@@ -46,7 +48,7 @@ SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
   if (before_the_gap && whole_until < manifest.log_end) {
     before_the_gap->give_up_if_unreadable();
   }
-  return {whole_until, std::move(used_bytes)};
+  return {whole_until, end, std::move(used_bytes)};
 }
 
 FileLog::FileLog(Path folder, LabelFile& label, DiskEvents events, Fd manifest,
@@ -61,21 +63,16 @@ FileLog::FileLog(Path folder, LabelFile& label, DiskEvents events, Fd manifest,
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
-  Position end = start_;
   const Manifest manifest = read_manifest(folder_).value_or(Manifest{});
-  const SegmentsRead found =
-      read_segments(folder_, manifest, [&](Position position, ByteSpan record) {
-        add(position, record);
-        end = std::max(end, position + record.size());
-      });
+  const SegmentsRead found = read_segments(folder_, manifest, add);
   // It was whole when the disk was opened. If the disk has failed since, the next start will see.
-  POOLKV_CHECK(found.whole_until >= manifest.log_end);
+  POOLKV_CHECK(found.whole_until >= std::max(found.end, manifest.log_end));
   for (const auto& [path, used] : found.used_bytes) {
     std::error_code only_wastes_room;
     std::filesystem::resize_file(path, used, only_wastes_room);
   }
-  durable_ = written_ = end;
-  return end;
+  durable_ = written_ = found.end;
+  return found.end;
 }
 
 void FileLog::trim(Position position) {

@@ -11,6 +11,7 @@ namespace poolkv::consensus {
 
 struct SegmentsRead {
   Position whole_until = 0;  // How far the records go on from the manifest's start without a gap.
+  Position end = 0;          // Of the last record, even beyond a gap.
   std::vector<std::pair<Path, uint64_t>> used_bytes;  // Of each segment that could be read.
 };
 
@@ -30,6 +31,7 @@ class FileLog {
   void append(Bytes bytes);
   Position durable() const { return durable_; }
   void trim(Position position);
+  std::vector<Path> files() { return stock_.files(); }
 
  private:
   void run(const std::stop_token& stop);

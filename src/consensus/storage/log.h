@@ -40,6 +40,7 @@ class Log {
   Position end() const { return flushed_ + unflushed_.size(); }
   Position durable() const { return durable_; }
   bool is_stalled() const;
+  bool keeps_writes() const { return !is_stalled() && disk_.is_whole(); }
   // For so long that it is not just a slow disk between two syncs.
   bool is_dead() const;
   // It has lately taken half as long as a stall, or longer.

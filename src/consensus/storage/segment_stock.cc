@@ -62,6 +62,14 @@ bool SegmentStock::has_spare() {
   return !spares_.empty();
 }
 
+std::vector<Path> SegmentStock::files() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Path> paths;
+  std::ranges::transform(segments_, std::back_inserter(paths),
+                         [&](Position start) { return segment_path(folder_, start); });
+  return paths;
+}
+
 void SegmentStock::trim(Position position) {
   const std::lock_guard lock(mutex_);
   trimmed_ = position;

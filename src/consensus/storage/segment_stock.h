@@ -23,6 +23,7 @@ class SegmentStock {
 
   Result<Fd> begin_segment(Position start);
   bool has_spare();
+  std::vector<Path> files();  // Of the segments in use. Any thread may ask.
   void trim(Position position);
 
  private:

@@ -55,6 +55,14 @@ uint64_t SnapshotFiles::count() {
   return saved_.size();
 }
 
+std::vector<Path> SnapshotFiles::files() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Path> paths;
+  std::ranges::transform(saved_, std::back_inserter(paths),
+                         [&](GroupId group) { return snapshot_path(folder_, group); });
+  return paths;
+}
+
 void SnapshotFiles::save(GroupId group, std::unique_ptr<Snapshot> snapshot) {
   const std::lock_guard lock(mutex_);
   jobs_.push_back({group, std::move(snapshot)});

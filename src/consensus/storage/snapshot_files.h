@@ -23,7 +23,9 @@ class SnapshotFiles {
  public:
   SnapshotFiles(Path folder, LabelFile& label, DiskEvents events);
 
-  uint64_t count();  // Of the files that are durable. Any thread may ask.
+  // Those that are durable. Any thread may ask.
+  uint64_t count();
+  std::vector<Path> files();
   void save(GroupId group, std::unique_ptr<Snapshot> snapshot);
   std::optional<SaveResult> take_result();
 

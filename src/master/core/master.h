@@ -73,6 +73,7 @@ class Master : public consensus::Application {
   Absences absences_in(const protocol::MasterStatus& own,
                        const consensus::Stoppage& stoppage) const;
   void answer_status_requests(Time now);
+  void take_attendance(Time now);
   void pass_on_observed_commits();
   bool bears_out(const std::vector<ObservedCommit>& by_group) const;
   Time next_round() const;

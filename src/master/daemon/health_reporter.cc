@@ -137,7 +137,7 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
     spdlog::info("leads {} groups", node.leads);
   }
   if (node.disk_stalled != node_.disk_stalled) {
-    spdlog::warn(node.disk_stalled ? "the disk is stalled or full, so this master gives up leading"
+    spdlog::warn(node.disk_stalled ? "the disk is stalled, full or gone, and keeps no writes"
                                    : "the disk works again");
   }
   if (caught_up) {

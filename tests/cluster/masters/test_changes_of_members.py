@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from changing_fleet import ChangingFleet
+from roll_calls import assert_none_elects, paused
 
 from harness import PATIENCE, wait_until
 from hosts import master_address
@@ -96,6 +97,26 @@ def test_another_host_may_fall_silent_while_a_slow_master_is_replaced(hosts, mon
     fleet.wipe("b")
     fleet.start("b")
 
+    assert_it_heals_by_itself(fleet)
+
+
+def test_a_former_host_that_still_votes_is_not_taken_for_a_lost_disk(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.put("saved")
+    fleet.start_on_new_host("c2")
+    fleet.kill("c2")
+    fleet.announce("c")
+    fleet.put("saved")
+
+    with paused(fleet.owners):  # So that the groups stay without leaders.
+        fleet.kill("a")
+        fleet.wipe("b")
+        fleet.start("a", "b", "c2")
+        assert_none_elects(fleet.nodes["a"])
+        status = fleet.status()
+
+    assert status["leaderless_shards"] > 0
+    assert not status["lost_groups"], status["problems"]
     assert_it_heals_by_itself(fleet)
 
 

@@ -15,7 +15,7 @@ LONG_ENOUGH = 3  # Seconds. Replicas that may take another's log do so in about 
 
 
 def go_on_from(fleet: ChangingFleet, *backups: str) -> None:
-    fleet.start(*backups)
+    fleet.start(*backups, listed={disk[0]: fleet.listed[disk[0]] for disk in backups})
     for owner in fleet.owners:
         owner.restart()
     for owner in fleet.owners:

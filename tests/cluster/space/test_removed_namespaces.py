@@ -4,7 +4,6 @@ import time
 from collections.abc import Callable
 
 from harness import PATIENCE, Cluster, read
-from known_bugs import known_bug, promise
 
 # An owner takes seconds to walk over so many.
 KEYS = [f"key {number}" for number in range(20_000)]
@@ -34,13 +33,11 @@ def test_a_name_that_comes_back_under_another_number_finds_no_removed_value(
     assert read(neighbour, "key") == b"value"
 
 
-@known_bug(420, by_a_race=True)
 def test_a_put_just_after_a_removal_is_saved(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(owners=2)
     for number in range(30):
         with cluster.connect(0, "model") as store:
             assert read(store, "key") is None
-            with promise():
-                assert not any(store.put_many(["key"], [b"%d" % number], timeout=PATIENCE))
+            assert not any(store.put_many(["key"], [b"%d" % number], timeout=PATIENCE))
             assert read(store, "key") == b"%d" % number
         cluster.tool("namespace", "remove", "model")

@@ -209,16 +209,16 @@ TEST(FleetSelector, AMasterServesNoOwnerOfAnotherFleet) {
   EXPECT_EQ(status.strays, (std::vector<protocol::StrayOwner>{{"0", true}}));
 }
 
-TEST(FleetSelector, AnOwnerWithAnotherFleetsDiskAnswersARollCallButNotOneWithItsPool) {
+TEST(FleetSelector, AnOwnerWithAFormerFleetsDiskAnswersARollCallButNotOneWithItsPool) {
   master::Outbox outbox;
   master::OwnerLinks owners(outbox);
   const std::vector<protocol::Member> members{{.identity = {"0"}}};
   owners.on_check_in(LinkId{1}, "0", {.fleet = kTheirs, .is_unattached = true}, kStart);
-  EXPECT_EQ(owners.attendance_of(members).present, 0);  // The master does not know its own yet.
   owners.change_fleet(of(kOurs));
-  EXPECT_EQ(owners.attendance_of(members).present, 1);
+  EXPECT_EQ(owners.attendance_of(members, {}).present, 0) << "that fleet may be the later one";
+  EXPECT_EQ(owners.attendance_of(members, {kTheirs}).present, 1);
   owners.on_check_in(LinkId{1}, "0", {.fleet = kTheirs}, kStart);
-  EXPECT_EQ(owners.attendance_of(members).present, 0);
+  EXPECT_EQ(owners.attendance_of(members, {kTheirs}).present, 0);
 }
 
 }  // namespace

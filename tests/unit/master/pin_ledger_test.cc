@@ -82,9 +82,18 @@ TEST_F(PinLedgerTest, ANewLeaderFirstHearsOfEarlierGrants) {
   EXPECT_EQ(claim(2, {1, 2}).granted, Numbers{1});
 }
 
+TEST_F(PinLedgerTest, ANewLeaderWaitsOutTheGrantsOfAnOwnerThatItHasNotHeard) {
+  ledger = PinLedger(now);
+  for (const Time end = now + protocol::kPinGrantRemembered; now < end; count(0, 100ms)) {
+    EXPECT_EQ(claim(2, {1}).granted, Numbers{});
+    ledger.miss_owner(now);
+  }
+  EXPECT_EQ(claim(2, {1}).granted, Numbers{1});
+}
+
 TEST_F(PinLedgerTest, ADeadOwnersGrantsComeBack) {
   claim(1, {1, 2, 3});
-  count(0, protocol::kPlacementLease);
+  count(0, protocol::kPinGrantRemembered);
   count(0);
   EXPECT_EQ(claim(2, {1, 2, 3}).granted.size(), 3);
 }
@@ -93,9 +102,9 @@ TEST(QuotaKeeper, ANewLeaderPlansByNoCountFromBeforeItsTerm) {
   const FleetState fleet;
   const Time began{1h};
   QuotaKeeper keeper(fleet, began);
-  keeper.take({.as_of = began - 1s}, began + 20ms);
+  keeper.take({.as_of = began - 1s}, true, began + 20ms);
   EXPECT_FALSE(keeper.plan().is_known);
-  keeper.take({.as_of = began + 40ms}, began + 40ms);
+  keeper.take({.as_of = began + 40ms}, true, began + 40ms);
   EXPECT_TRUE(keeper.plan().is_known);
 }
 

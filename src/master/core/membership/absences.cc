@@ -16,7 +16,8 @@ protocol::RollCall Absences::roll_call() const {
   if (stoppage_.outdated > 0) {
     call.awaited.objectors = own_.objectors;
   }
-  if (!stoppage_.awaited.empty() || !stoppage_.awaited_owners.empty()) {
+  if (!stoppage_.awaited.empty() || !stoppage_.awaited_owners.empty() ||
+      stoppage_.awaits_strangers) {
     std::ranges::copy(silent_masters(), std::back_inserter(call.awaited.masters));
     call.awaited.owners = stoppage_.awaited_owners;
     std::ranges::sort(call.awaited.owners);
@@ -55,6 +56,12 @@ std::set<std::string> Absences::strangers() const {
     }
   }
   return names;
+}
+
+bool Absences::lacks_strangers() const {
+  return std::ranges::any_of(only_listed(), [&](const std::string& name) {
+    return std::ranges::count(removed_, name) == 0 && !has_name_of(excused_, id_called(name));
+  });
 }
 
 Result<> Absences::check(const protocol::RecoveryOrder& order) const {

@@ -25,6 +25,8 @@ class Absences {
   std::vector<std::string> rivals() const;
   // The masters that the command line or the owners know of, but neither the disk nor any link.
   std::set<std::string> strangers() const;
+  // Whether the command line has one that no order has excused.
+  bool lacks_strangers() const;
   // Says why not. The code is kRetry if waiting may help.
   Result<> check(const protocol::RecoveryOrder& order) const;
 

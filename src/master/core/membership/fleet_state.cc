@@ -16,6 +16,7 @@ namespace {
 
 // The tool repeats an order for half a minute, in which every owner of a fleet might be drained.
 constexpr size_t kRememberedOrders = 1024;
+constexpr size_t kRememberedFleets = 64;
 // Far more than can change while one disk is being succeeded.
 constexpr size_t kRememberedAddresses = 256;
 
@@ -40,9 +41,10 @@ Roster roster_of(const auto& root) {
   std::ranges::sort(roster.entries, {}, &Roster::Entry::incarnation);
   std::ranges::sort(*roster.awaited, {}, &Roster::Awaited::incarnation);
   for (const protocol::Namespace& space : *root.namespaces) {
-    if (space.cleared_at != LogIndex{}) {
+    const bool has_pin_quota = space.pin_quota != protocol::kNoQuota && *root.format >= Format::k12;
+    if (space.cleared_at != LogIndex{} || has_pin_quota) {
       roster.namespaces->resize(raw(space.id));
-      roster.namespaces->push_back({space.cleared_at, space.removals});
+      roster.namespaces->push_back({space.cleared_at, space.removals, has_pin_quota});
     }
   }
   return roster;
@@ -113,7 +115,8 @@ bool FleetState::would_change(const protocol::NamespaceRequest& request) const {
     return facts_.namespaces->size() < protocol::kMaxNamespaces ||
            std::ranges::any_of(*facts_.namespaces, &protocol::Namespace::is_free);
   }
-  return request.cleared_after != LogIndex{} && space->cleared_at <= request.cleared_after;
+  return request.cleared_after != LogIndex{} &&
+         std::max(space->cleared_at, *space->made_at) <= request.cleared_after;
 }
 
 std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
@@ -191,6 +194,15 @@ void FleetState::carry_out(const SetHealth& health, RootEffect& /*effect*/) {
   }
 }
 
+void FleetState::carry_out(const NoteFormerFleet& note, RootEffect& /*effect*/) {
+  std::vector<protocol::FleetId>& former = *facts_.former_fleets;
+  std::erase(former, note.fleet);
+  if (former.size() == kRememberedFleets) {
+    former.erase(former.begin());
+  }
+  former.push_back(note.fleet);
+}
+
 void FleetState::carry_out(const SetPool& set, RootEffect& /*effect*/) {
   if (const auto found = positions_.find(set.owner); found != positions_.end()) {
     Member& member = facts_.members[found->second];
@@ -210,7 +222,9 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
     effect.result = *earlier;
     return;
   }
-  if (order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner) {
+  if (!take_in_turn(order)) {
+    effect.result = {order.nonce, std::string(protocol::kOrderOvertaken)};
+  } else if (order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner) {
     effect.result = {order.nonce, change_owner(order, effect)};
   } else if (order.action == Action::kReclaimDisks) {
     let_heirs_reclaim_disks();
@@ -230,6 +244,27 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
   if (effect.masters_changed) {
     facts_.map_is_due = facts_.version;
   }
+}
+
+bool FleetState::take_in_turn(const protocol::Order& order) {
+  if (*facts_.format < Format::k12) {
+    return true;
+  }
+  std::vector<DecidedOrder>& decided = *facts_.decided_orders;
+  const bool is_full = decided.size() == kRememberedOrders;
+  const auto may_overtake = [&](const DecidedOrder& other) {
+    const bool stands_for_the_forgotten = is_full && &other == &decided.front();
+    return other.version > *order.given_at &&
+           (other.name == order.name || stands_for_the_forgotten);
+  };
+  if (*order.given_at != LogIndex{} && std::ranges::any_of(decided, may_overtake)) {
+    return false;
+  }
+  if (is_full) {
+    decided.erase(decided.begin());
+  }
+  decided.push_back({order.name, facts_.version});
+  return true;
 }
 
 void FleetState::carry_out(const SucceedMaster& succession, RootEffect& effect) {
@@ -370,6 +405,7 @@ protocol::Namespace* FleetState::open_namespace(const std::string& name) {
   }
   all[id].name = name;
   all[id].changed_at = facts_.version;
+  all[id].made_at = *facts_.format >= Format::k12 ? facts_.version : LogIndex{};
   return &all[id];
 }
 

@@ -60,10 +60,17 @@ struct SetPool {
   protocol::PoolReport report;
 };
 
+// An owner has come from that fleet to this one, which is therefore the later.
+struct NoteFormerFleet {
+  static constexpr Format kSince = Format::k12;
+
+  protocol::FleetId fleet{};
+};
+
 // A log entry is a batch of these.
 using RootCommand =
     std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth, protocol::Order,
-                 SucceedMaster, Seal, SetPool, protocol::NamespaceRequest>;
+                 SucceedMaster, Seal, SetPool, protocol::NamespaceRequest, NoteFormerFleet>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -75,6 +82,13 @@ struct RootEffect {
 class FleetState {
  public:
   // All that is replicated. It is small enough for a snapshot to copy it whole.
+  struct DecidedOrder {
+    std::string name;
+    LogIndex version{};
+
+    bool operator==(const DecidedOrder&) const = default;
+  };
+
   struct Facts {
     LogIndex version{};
     protocol::Settings settings;
@@ -95,6 +109,8 @@ class FleetState {
     Since<Format::k11, Format> format;  // The fleet's: the newest of any entry in the root's log.
     // By id. It is empty until one is needed, and then begins with the default one.
     Since<Format::k11, std::vector<protocol::Namespace>> namespaces;
+    Since<Format::k12, std::vector<DecidedOrder>> decided_orders;      // The latest, oldest first.
+    Since<Format::k12, std::vector<protocol::FleetId>> former_fleets;  // Likewise.
   };
 
   void raise_format(Format of_entry);  // Before that entry's commands are applied.
@@ -133,6 +149,7 @@ class FleetState {
   void carry_out(const SetSecret& set, RootEffect& effect);
   void carry_out(const protocol::Register& request, RootEffect& effect);
   void carry_out(const SetHealth& health, RootEffect& effect);
+  void carry_out(const NoteFormerFleet& note, RootEffect& effect);
   void carry_out(const SetPool& set, RootEffect& effect);
   void carry_out(const protocol::Order& order, RootEffect& effect);
   void carry_out(const SucceedMaster& succession, RootEffect& effect);
@@ -142,6 +159,7 @@ class FleetState {
   // These return what is wrong with the order, if anything.
   std::string change_owner(const protocol::Order& order, RootEffect& effect);
   std::string change_masters(const protocol::Order& order);
+  bool take_in_turn(const protocol::Order& order);  // False if it has been overtaken.
   std::string set_quotas(const protocol::Order& order);
   std::string change_namespace(const protocol::Order& order);
 

@@ -65,6 +65,14 @@ std::optional<Term> Root::leading_term() const {
   return leader_ ? std::optional(leader_->term) : std::nullopt;
 }
 
+bool Root::has_heard_every_owner() const {
+  return leader_ && std::ranges::all_of(context_.fleet.facts().members, [&](const Member& member) {
+           const auto watch = leader_->watches.find(member.incarnation);
+           return member.state == OwnerState::kRemoved ||
+                  (watch != leader_->watches.end() && watch->second.ran_after);
+         });
+}
+
 // A dead owner counts as live until it is silent. Its last report must not speak for it meanwhile.
 protocol::OwnerStatus Root::status_of(const Member& member, Time now) const {
   protocol::OwnerStatus status{member};
@@ -151,9 +159,16 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
 }
 
 void Root::on_register(const protocol::Register& request) {
-  if (leader_) {
-    leader_->proposals.add(request);
+  if (!leader_) {
+    return;
   }
+  const FleetState::Facts& facts = context_.fleet.facts();
+  if (const auto former = context_.owners.former_fleet_of(request.identity.name);
+      former && *facts.format >= NoteFormerFleet::kSince &&
+      std::ranges::count(*facts.former_fleets, *former) == 0) {
+    leader_->proposals.add(NoteFormerFleet{*former});
+  }
+  leader_->proposals.add(request);
 }
 
 // One that needs a change is answered when it comes again.

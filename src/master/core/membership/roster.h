@@ -44,6 +44,7 @@ struct Roster {
   struct Namespace {
     LogIndex cleared_at{};  // When this rises, the shard clears it.
     uint32_t removals = 0;
+    Since<Format::k12, bool> has_pin_quota;
 
     friend bool operator==(const Namespace&, const Namespace&) = default;
   };

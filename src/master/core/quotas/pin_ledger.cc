@@ -44,13 +44,14 @@ protocol::PinVerdicts PinLedger::decide(const protocol::ClaimPins& request,
 
 void PinLedger::settle(const FleetUsage& usage, Time now) {
   std::erase_if(claimants_, [&](const auto& entry) {
-    const bool is_gone = now - entry.second.last_heard >= protocol::kPlacementLease;
+    const bool is_gone = now - entry.second.last_heard >= protocol::kPinGrantRemembered;
     if (is_gone) {
       end(entry.second.claims, now);
     }
     return is_gone;
   });
-  knows_all_grants_ |= usage.as_of >= opened_ + kTimeToRepeatClaims;
+  knows_all_grants_ |= usage.as_of >= std::min(last_missed_owner_ + kTimeToRepeatClaims,
+                                               opened_ + protocol::kPinGrantRemembered);
   for (; !ended_.empty() && ended_.front().since < usage.as_of; ended_.pop_front()) {
     promised_[ended_.front().space] -= ended_.front().bytes;
   }

@@ -14,12 +14,14 @@ namespace poolkv::master {
 // owners tell a new leader what they were granted.
 class PinLedger {
  public:
-  explicit PinLedger(Time now) : opened_(now) {}
+  explicit PinLedger(Time now) : opened_(now), last_missed_owner_(now) {}
 
   // `usage` is the latest that `settle` was given.
   protocol::PinVerdicts decide(const protocol::ClaimPins& request,
                                std::span<const protocol::Namespace> namespaces,
                                const FleetUsage& usage, Time now);
+  // Some owner has yet to reach this leader, and may still use an earlier one's grants.
+  void miss_owner(Time now) { last_missed_owner_ = now; }
   void settle(const FleetUsage& usage, Time now);
 
  private:
@@ -40,6 +42,7 @@ class PinLedger {
   void end(const Claims& claims, Time now);
 
   Time opened_;
+  Time last_missed_owner_;
   bool knows_all_grants_ = false;
   std::map<Incarnation, Claimant> claimants_;
   std::deque<Claim> ended_;                             // Granted ones, oldest first.

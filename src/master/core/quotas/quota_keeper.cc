@@ -12,7 +12,10 @@ bool QuotaKeeper::wants_usage() const {
   return !has_usage_ || std::ranges::any_of(*fleet_.facts().namespaces, protocol::has_quota);
 }
 
-void QuotaKeeper::take(FleetUsage usage, Time now) {
+void QuotaKeeper::take(FleetUsage usage, bool has_heard_every_owner, Time now) {
+  if (!has_heard_every_owner) {
+    pins_.miss_owner(now);
+  }
   usage_ = std::move(usage);
   has_usage_ |= usage_.as_of >= began_ || now >= began_ + kLongestWaitForShards;
   pins_.settle(usage_, now);

@@ -11,7 +11,7 @@ class QuotaKeeper {
   QuotaKeeper(const FleetState& fleet, Time now) : fleet_(fleet), began_(now), pins_(now) {}
 
   bool wants_usage() const;
-  void take(FleetUsage usage, Time now);
+  void take(FleetUsage usage, bool has_heard_every_owner, Time now);
 
   protocol::QuotaPlan plan() const;
   protocol::PinVerdicts decide(const protocol::ClaimPins& request, Time now) {

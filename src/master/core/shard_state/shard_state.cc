@@ -150,7 +150,10 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
   }
   if (*put.removals != roster_.namespace_with(*put.space).removals &&
       enforced(Safeguard::kRefuseRemovedNamespace)) {
-    return WriteOutcome::kTimedOut;
+    return *roster_.format >= Format::k12 ? WriteOutcome::kOutdated : WriteOutcome::kTimedOut;
+  }
+  if (put.pin && !*put.is_granted && *roster_.namespace_with(*put.space).has_pin_quota) {
+    return WriteOutcome::kOutdated;
   }
   Record record{put.value, put.holders, put.pin};
   record.generation = records_.generations().of(*put.space);
@@ -191,6 +194,10 @@ void ShardState::carry_out(const protocol::Pin& pin, Effect& effect) {
     const Record* record = records_.find(pin.key);
     if (record == nullptr || record->value.id != pin.value) {
       return WriteOutcome::kTimedOut;
+    }
+    if (!*pin.is_granted &&
+        *roster_.namespace_with(namespace_of(*record->generation)).has_pin_quota) {
+      return WriteOutcome::kOutdated;
     }
     Record pinned = *record;
     pinned.pinned = true;

@@ -76,8 +76,22 @@ protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   check_in.heard = disks_heard(link, now);
   check_in.sent = now;
   check_in.is_unattached = own_.version == LogIndex{} && !has_kept_pool_;
-  check_in.is_opening_disk = is_opening_disk_ && own_.version == LogIndex{};
+  check_in.abstains = (is_opening_disk_ && own_.version == LogIndex{}) || may_be_outgrown(link);
   return check_in;
+}
+
+// An owner that remembers nothing still has its list, which no backup has taken back in time.
+bool FleetSelector::may_be_outgrown(const Link& asker) const {
+  Addresses unheard = configured_;
+  for (const auto& [id, link] : links_) {
+    if (link.disk != MasterId{}) {
+      unheard.erase(link.master.address);
+    }
+  }
+  for (const protocol::MasterInfo& known : asker.said.masters) {
+    unheard.erase(known.address);
+  }
+  return !has_chosen() && !unheard.empty() && 2 * unheard.size() >= configured_.size();
 }
 
 // The founders of two fleets have the same ids, so a master is told only of its own fleet's. One

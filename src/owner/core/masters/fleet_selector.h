@@ -80,6 +80,8 @@ class FleetSelector {
   std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
   bool is_kin(
       const protocol::CheckInReply& other) const;  // Only resets, by release 0.1, lie between.
+  // Whether half of the configured masters are silent, and unknown to that one.
+  bool may_be_outgrown(const Link& asker) const;
   void take_news();
   Addresses addresses_of_masters() const;
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;

@@ -62,13 +62,10 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
                                .removals = context_.namespaces.bound(worker).removals},
                     .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
-    if (request.pin && pins_.is_needed(*put.commit.space)) {
-      claim_pin(put);
-    } else if (request.if_absent && !request.pin && !copy->was_sifted &&
-               credits_.of(worker).has_line()) {
+    if (request.if_absent && !request.pin && !copy->was_sifted && credits_.of(worker).has_line()) {
       look_first(put);
     } else {
-      place(put);
+      with_grant(put, copy->value.size, [this, &put] { place(put); });
     }
   }
 }
@@ -84,11 +81,33 @@ Puts::Put& Puts::add(Put fresh) {
   return put;
 }
 
-// It keeps its credit meanwhile, which bounds the room that is taken by pins that will be refused.
-void Puts::claim_pin(Put& put) {
-  put.pin_claim =
-      pins_.claim(*put.commit.space, put.commit.value.size,
-                  [this, &put](bool is_granted) { is_granted ? place(put) : refuse_pin(put); });
+void Puts::with_grant(Put& put, uint32_t size, const std::function<void()>& go_on) {
+  if (size <= put.grant.size && context_.now < put.grant.until) {
+    go_on();
+    return;
+  }
+  put.grant = {.size = size};
+  if (!put.commit.pin || !pins_.is_needed(*put.commit.space)) {
+    go_on();
+    return;
+  }
+  const Time until = context_.now + protocol::kPinGrantLasts;
+  put.reminder = context_.alarms.set(context_.now + kUsualDecision, [&put] { put.share = {}; });
+  put.grant.claim = pins_.claim(*put.commit.space, size, [=, this, &put](bool is_granted) {
+    put.grant.until = is_granted ? until : Time{};
+    is_granted ? with_grant(put, size, go_on) : refuse_pin(put);
+  });
+}
+
+// The root may give that room to another by the time that this pin would be sent again.
+void Puts::withdraw_at_lapse(Put& put) {
+  if (put.grant.claim) {
+    put.lapse = context_.alarms.set(put.grant.until, [this, &put] {
+      if (writes_.withdraw(put.commit.value.key, put.id())) {
+        bind_again(put.id());
+      }
+    });
+  }
 }
 
 // Unless it would leave a pinned value in place, which takes nothing more of the quota.
@@ -137,15 +156,21 @@ void Puts::leave_in_place(Put& put, const protocol::Record& record) {
     give_up(put, WriteOutcome::kAlreadyThere);
     return;
   }
-  put.submitted = true;
-  const WriteId id = put.id();
-  const protocol::Pin pin{id, record.value.key, record.value.id};
-  writes_.submit(pin.key, id, pin, [this, id](WriteOutcome outcome) {
-    if (outcome == WriteOutcome::kTimedOut) {
-      start_again(id);  // The value has ended meanwhile.
-    } else {
-      finish(id, outcome == WriteOutcome::kApplied ? WriteOutcome::kAlreadyThere : outcome);
-    }
+  with_grant(put, record.value.size, [this, &put, value = record.value] {
+    put.submitted = true;
+    withdraw_at_lapse(put);
+    const WriteId id = put.id();
+    const protocol::Pin pin{
+        .id = id, .key = value.key, .value = value.id, .is_granted = put.grant.claim != nullptr};
+    writes_.submit(pin.key, id, pin, [this, id](WriteOutcome outcome) {
+      if (outcome == WriteOutcome::kTimedOut) {
+        start_again(id);  // The value has ended meanwhile, or the grant has.
+      } else if (outcome == WriteOutcome::kOutdated) {
+        bind_again(id);
+      } else {
+        finish(id, outcome == WriteOutcome::kApplied ? WriteOutcome::kAlreadyThere : outcome);
+      }
+    });
   });
 }
 
@@ -160,8 +185,6 @@ void Puts::look_later(Put& put) {
   put.reminder = context_.alarms.set(context_.now + pause, [this, &put] { look(put); });
 }
 
-// The shard has decided this write, with no effect, and would give it the same answer again. So the
-// put goes on under a new id.
 void Puts::start_again(WriteId id) {
   Put& last = puts_.at(id);
   const Time found_value = last.found_value.value_or(context_.now);
@@ -171,23 +194,47 @@ void Puts::start_again(WriteId id) {
     finish(id, is_late ? WriteOutcome::kUnverified : WriteOutcome::kBytesChanged);
     return;
   }
+  last.found_value = found_value;
+  look(renumber(last));
+}
+
+// The put's namespace has changed, or its grant has lapsed.
+void Puts::bind_again(WriteId id) {
+  Put& last = puts_.at(id);
+  if (last.receipt.is_answered() || last.copy->ended) {
+    finish(id, WriteOutcome::kTimedOut);
+    return;
+  }
+  Put& put = renumber(last);
+  put.grant = {};
+  put.reminder = context_.alarms.set(context_.now + kFirstPatience, [this, &put] {
+    if (!runs_.contains(put.deadline.worker)) {
+      give_up(put, WriteOutcome::kTimedOut);  // Only its worker's binding tells the namespace.
+      return;
+    }
+    const protocol::Namespace& space = context_.namespaces.bound(put.deadline.worker);
+    put.commit.space = space.id;
+    put.commit.removals = space.removals;
+    with_grant(put, put.commit.value.size, [this, &put] { place(put); });
+  });
+}
+
+// The write has ended with no effect, and the shard would give it the same answer again.
+Puts::Put& Puts::renumber(Put& last) {
   discard_copies(last, {});
-  protocol::Value value = last.commit.value;
-  value.id = writes_.begin(value.key);
-  copies_.seal(*last.copy, value);
+  protocol::Put commit = last.commit;
+  commit.value.id = writes_.begin(commit.value.key);
+  commit.holders = {};
+  copies_.seal(*last.copy, commit.value);
   Put& put = add({.copy = last.copy,
                   .claim = std::move(last.claim),
-                  .pin_claim = std::move(last.pin_claim),
+                  .grant = std::move(last.grant),
                   .receipt = last.receipt,
-                  .commit = {.value = value,
-                             .pin = last.commit.pin,
-                             .if_absent = true,
-                             .space = last.commit.space,
-                             .removals = last.commit.removals},
+                  .commit = commit,
                   .deadline = last.deadline,
-                  .found_value = found_value});
-  puts_.erase(id);
-  look(put);
+                  .found_value = last.found_value});
+  puts_.erase(last.id());
+  return put;
 }
 
 void Puts::place(Put& put) {
@@ -411,12 +458,22 @@ void Puts::submit(Put& put) {
   const protocol::Value& value = put.commit.value;
   const Duration held = writes_.is_failing_over(value.key) ? 0s : kUsualDecision;
   put.reminder = context_.alarms.set(context_.now + held, [this, &put] { repay(put); });
-  writes_.submit(value.key, value.id, put.commit, [this, id = value.id](WriteOutcome outcome) {
+  with_grant(put, value.size, [this, &put] { send(put); });
+}
+
+void Puts::send(Put& put) {
+  put.commit.is_granted = put.grant.claim != nullptr;
+  withdraw_at_lapse(put);
+  writes_.submit(put.commit.value.key, put.id(), put.commit, [this, &put](WriteOutcome outcome) {
+    const bool has_lapsed =
+        outcome == WriteOutcome::kTimedOut && put.grant.claim && context_.now >= put.grant.until;
     if (outcome == WriteOutcome::kKeyTaken) {
       existing_.on_key_taken();
-      start_again(id);
+      start_again(put.id());
+    } else if (outcome == WriteOutcome::kOutdated || has_lapsed) {
+      bind_again(put.id());
     } else {
-      finish(id, outcome);
+      finish(put.id(), outcome);
     }
   });
 }

@@ -51,11 +51,18 @@ class Puts {
     bool is_heard = true;  // Since the last reminder, or it was asked only after that.
   };
 
+  // Room in a pin quota.
+  struct Grant {
+    PinClaims::Claim claim;
+    uint32_t size = 0;
+    Time until;  // Zero until it is given.
+  };
+
   struct Put {
     Hold copy;
     SaveCredit::Share share;
     Twins::Claim claim;
-    PinClaims::Claim pin_claim;
+    Grant grant;
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
     Deadline deadline;
@@ -67,6 +74,7 @@ class Puts {
     Alarms::Handle reminder;
     ExistingValues::Search search;
     Alarms::Handle timeout;
+    Alarms::Handle lapse;  // Of its grant.
 
     WriteId id() const { return commit.value.id; }
     size_t count(Standing standing) const;
@@ -83,11 +91,15 @@ class Puts {
   Target* awaited(WriteId id, Incarnation owner);
 
   SaveCredit& credit_of(const Put& put) { return credits_.of(*put.commit.space); }
-  void claim_pin(Put& put);
+  // Goes on at once, unless a quota must first give room for a pin of that size.
+  void with_grant(Put& put, uint32_t size, const std::function<void()>& go_on);
+  void withdraw_at_lapse(Put& put);
   void refuse_pin(Put& put);
   void look_first(Put& put);
   // A put whose key was taken goes round these until it has verified a value, or has made one.
   void start_again(WriteId id);
+  void bind_again(WriteId id);
+  Put& renumber(Put& last);
   void look(Put& put);
   void look_later(Put& put);
   void leave_in_place(Put& put, const protocol::Record& record);
@@ -106,6 +118,7 @@ class Puts {
   void remind_later(Put& put);
   void remind(Put& put);
   void submit(Put& put);
+  void send(Put& put);
   void repay(Put& put);
 
   // Ends a put that has not been sent to its shard. One that has is answered, but goes on.
