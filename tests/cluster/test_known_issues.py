@@ -8,6 +8,6 @@ from harness import ROOT
 def test_the_known_issues_list_exactly_the_bugs_that_tests_excuse():
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
     page = (ROOT / "docs/operating/known-issues.md").read_text()
-    rows = re.findall(r"^\| (\d+) \|.*`(test_\w+)` \|$", page, re.M)
-    assert {bug for bug, _ in rows} == set(re.findall(r"known_bug\((\d+)", tests))
+    rows = re.findall(r"^\| (K?\d+) \|.*`(test_\w+)` \|$", page, re.M)
+    assert {bug for bug, _ in rows} == set(re.findall(r'known_bug\("?(K?\d+)', tests))
     assert [name for _, name in rows if f"def {name}(" not in tests] == []

@@ -17,7 +17,6 @@ from containers import DIST, built, shell
 from control_plane import ControlPlane
 from documents import code_blocks
 from harness import BIN, PATIENCE, ROOT, wait_until
-from known_bugs import known_bug, promise
 from nodes import Nodes, Pod
 from released import RELEASED_VERSION
 
@@ -334,7 +333,6 @@ def mark_unready(fleet, pods):
         fleet.api.call("PATCH", f"{PODS}/{pod.name}/status", unready)
 
 
-@known_bug(129, by_a_race=True)
 def test_a_restart_replaces_unready_owners_one_at_a_time(fleet):
     old = fleet.owners()
     mark_unready(fleet, old)
@@ -343,8 +341,7 @@ def test_a_restart_replaces_unready_owners_one_at_a_time(fleet):
     stopped = sum("moving values" in pod.log.read_text() for pod in old)
     fleet.api.kubectl("rollout", "status", "daemonset/poolkv-owner", NAMESPACE)
     fleet.pass_values()
-    with promise():
-        assert stopped == 1
+    assert stopped == 1
 
 
 def test_an_upgrade_that_replaces_all_owners_at_once_loses_no_value(fleet):

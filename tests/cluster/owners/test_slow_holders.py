@@ -1,0 +1,35 @@
+"""Bug 502: owners that repair from one slow holder crowd each other out, and none ever finishes."""
+
+import pytest
+
+from harness import MIB, payload, put_eventually, wait_until
+from hosts import masters_at
+from known_bugs import known_bug, promise
+from network import throttled_toward
+
+MASTERS = masters_at("a")
+
+
+@known_bug(502, by_a_race=True)
+def test_pins_are_repaired_from_a_holder_behind_a_slow_link(hosts):
+    """With one spare owner it takes 21 s, of which the link needs 17."""
+    hosts.found(MASTERS)
+    slow, lost = (hosts.start_owner(host, MASTERS, pool_mib=320) for host in range(2))
+    for owner in (slow, lost):
+        hosts.await_health(MASTERS, owner.name)
+    keys = [f"key/{number}" for number in range(24)]
+    store = hosts.connect(slow)
+    for key in keys:
+        put_eventually(store, key, payload(key, 8 * MIB), pin=True)
+    others = [hosts.start_owner(2 + host, MASTERS, pool_mib=96) for host in range(24)]
+    for owner in others:
+        wait_until(owner.is_ready, f"{owner.name} is ready")
+    watcher = hosts.connect(others[0])
+
+    def are_repaired() -> bool:
+        return not any(lost.name in watcher.where(key).owners for key in keys)
+
+    with throttled_toward(slow.address, "100mbit", "src"):
+        lost.kill()
+        with promise():
+            wait_until(are_repaired, "every value has two copies again")
