@@ -9,4 +9,4 @@ and gave ENOSPC. Bug 354 then made a loss of that.
 **Fix.** `DiskFiles::reserve` asks for nothing if the file has its blocks. Nothing else was tried. It costs no speed,
 availability or format. A `disk_size` that has grown still asks for the whole range, and so can still lead to bug 354.
 
-**Test.** `test_values_outlast_a_restart_on_a_nearly_full_filesystem`, on ext4, XFS and btrfs.
+**Test.** `test_values_outlast_restarts_on_a_nearly_full_filesystem`, on ext4, XFS and btrfs.

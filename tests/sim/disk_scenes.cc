@@ -139,7 +139,7 @@ void Simulation::start_once_without_disks() {
 // copies.
 bool Simulation::can_shut_down_all() const {
   return has_roomy_disks_ && std::ranges::all_of(owners_, [](const OwnerProcess& owner) {
-           return owner.uses_its_disk() && !owner.drive()->has_failed_a_sync();
+           return owner.uses_its_disk();
          });
 }
 

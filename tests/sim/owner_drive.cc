@@ -41,7 +41,7 @@ void OwnerDrive::on_kill() {
   under_way_.clear();
   clears_.clear();
   sync_.reset();
-  has_synced_ = has_failed_a_sync_ = false;
+  has_synced_ = false;
 }
 
 void OwnerDrive::lose_power() {
@@ -246,7 +246,7 @@ void OwnerDrive::end(DiskOpId id, DiskResult result) {
     owner::DiskCompletion completion{id, result};
     if (id == sync_) {
       sync_.reset();
-      (result == DiskResult::kDone ? has_synced_ : has_failed_a_sync_) = true;
+      has_synced_ |= result == DiskResult::kDone;
     } else if (const Operation operation = under_way_.extract(id).mapped();
                result == DiskResult::kDone) {
       completion.hash = operation.row.hash;

@@ -28,7 +28,6 @@ class OwnerDrive : public owner::Drive {
   const DiskImage& image() const { return image_; }
   // Whether its row and its bytes would outlast any power loss.
   bool keeps(WriteId value) const;
-  bool has_failed_a_sync() const { return has_failed_a_sync_; }  // In this run.
 
   void on_kill();
   // These three only while the owner is down.
@@ -78,7 +77,6 @@ class OwnerDrive : public owner::Drive {
   std::set<owner::DiskRowId> clears_;
   std::optional<owner::DiskOpId> sync_;
   bool has_synced_ = false;
-  bool has_failed_a_sync_ = false;
 };
 
 }  // namespace poolkv::sim

@@ -317,8 +317,10 @@ void Daemon::do_periodic_tasks() {
 void Daemon::explain_unreadiness() {
   size_t short_shards = 0;
   bool awaits_order = false;
+  bool lacks_disk = false;
   tell([&](Time now) {
     awaits_order = core_.awaits_order();
+    lacks_disk = core_.report(now).disk->state == protocol::DiskState::kUnusable;
     short_shards = core_.links().has_every_lease(now) ? core_.links().shards_never_whole() : 0;
   });
   if (short_shards == 0 || Clock::now() <= started_ + kComplaintInterval ||
@@ -330,6 +332,12 @@ void Daemon::explain_unreadiness() {
         "serving, but without the disk's values, since it was not closed and most masters have "
         "restarted. Run `poolkv reclaim-disks`; but if masters were restored from backups, restart "
         "this owner with --fresh");
+  } else if (lacks_disk) {
+    spdlog::warn(
+        "serving without the disk, while {} shards are short of copies. If the count in `poolkv "
+        "status` does not fall, mend or mount the disk and restart this owner, or give its values "
+        "up with --fresh",
+        short_shards);
   } else {
     spdlog::warn(
         "serving, but not ready until {} shards have all their copies again; stop no other owner "
@@ -419,7 +427,7 @@ void Daemon::on_disk_dropped(std::string_view reason) {
 }
 
 void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
-  ending_.had_joined = true;
+  ending_.joined = core_.fleet_selector().fleet();
   transport_->set_identity({fleet_id(settings), incarnation});
   loop_.post([this, incarnation, settings] {
     transport_->accept_from(std::move(parts_.listening));

@@ -36,7 +36,6 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   };
 
   struct Ending {
-    bool had_joined = false;
     std::optional<protocol::FleetId> joined;
     bool is_fenced = false;
     std::optional<protocol::CheckInReply> successor;  // If another fleet has replaced this one.
@@ -46,7 +45,6 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   ~Daemon() override;
 
   Ending run();
-  protocol::FleetId fleet() const { return core_.fleet_selector().fleet(); }
 
   // For any thread.
   Time last_turn() const { return last_periodic_tasks_; }

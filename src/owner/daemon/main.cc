@@ -77,9 +77,7 @@ Result<Daemon::Ending> serve(const Options& options) {
       *endpoints, {.last_turn = [&] { return daemon.last_turn(); },
                    .is_ready = [&] { return daemon.is_ready(); },
                    .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
-  Daemon::Ending ending = daemon.run();
-  ending.joined = ending.had_joined ? std::optional(daemon.fleet()) : std::nullopt;
-  return ending;
+  return daemon.run();
 }
 
 int run(const Options& options, char** argv) {

@@ -232,6 +232,9 @@ Result<> DiskFiles::write(DiskFile file, uint64_t offset, ByteSpan from) const {
 
 Result<> DiskFiles::sync(DiskFile file) {
   const Result<> synced = outcome(fdatasync(descriptor(file)) == 0, "sync", file);
+  if (!synced) {  // The cache would still give what the drive has lost.
+    posix_fadvise(descriptor(file), 0, 0, POSIX_FADV_DONTNEED);
+  }
   return synced ? check_in_place(file) : synced;
 }
 

@@ -10,7 +10,19 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 import pytest
 from roll_calls import awaited
 
-from harness import KIB, Cluster, Node, metric, output_of, payload, put_eventually, read, wait_until
+from harness import (
+    KIB,
+    Cluster,
+    Node,
+    metric,
+    output_of,
+    payload,
+    put_eventually,
+    read,
+    run,
+    wait_until,
+)
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
 PINS = {f"pin/{number}": payload(number, 64 * KIB) for number in range(12)}
@@ -174,3 +186,25 @@ def test_a_disk_is_not_erased_when_its_owner_outlives_another_fleet(fleet: Clust
     boot([master, *fleet.owners])
     fleet.tool("wait")
     assert contents(second, PINS) == PINS
+
+
+@known_bug(590)
+def test_stale_files_under_the_mount_point_do_not_pass_for_the_disk(fleet: Cluster) -> None:
+    """An earlier start before the mount leaves such files, once repair has ended its wait."""
+    for owner in fleet.owners:
+        shutil.copytree(owner.disk, f"{owner.disk}.stale")
+    boot(fleet.owners)
+    fleet.tool("wait")
+    with fleet.owners[0].connect() as store:
+        put_eventually(store, "later", b"saved", pin=True)
+    shut_down(fleet.owners)
+    with unmounted(fleet.owners[0]), unmounted(fleet.owners[1]):
+        for owner in fleet.owners:
+            os.rename(f"{owner.disk}.stale", owner.disk)
+        boot(fleet.owners)
+        run("poolkv", "wait", "--timeout", "60s", "--dir", fleet.dir)
+        cut_power(fleet, fleet.owners)
+    boot(fleet.owners)
+    fleet.tool("wait")
+    with promise():
+        assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}

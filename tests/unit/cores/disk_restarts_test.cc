@@ -233,6 +233,26 @@ TEST_F(DiskRestarts, LastCopiesOutlastDisksThatFailAtFirst) {
   EXPECT_EQ(count_readable(), 4);
 }
 
+TEST_F(DiskRestarts, WhatAFailedSyncHasLostIsWrittenAgain) {
+  rig_.owner(0).set_scrub_rate(0);
+  MemoryDrive& drive = rig_.drive(0);
+  drive.label().writer = {};
+  ASSERT_TRUE(within(2s, [&] { return drive.label().writer != Incarnation{}; })) << "a sync";
+  ASSERT_TRUE(rig_.call(0, rig_.reserve(key(++last_), kSize).value()));
+  rig_.pass(200ms);
+  drive.damage(drive.row_of(key(1))->value.id);
+  drive.set_failing(true);
+  rig_.pass(1s);
+  EXPECT_EQ(report().disk->state, protocol::DiskState::kFailing);
+  drive.set_failing(false);
+  rig_.pass(2s);
+
+  ASSERT_TRUE(goes(1) && goes(0));
+  rig_.restart(0);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(count_readable(), 1);
+}
+
 TEST_F(DiskRestarts, TheDiskOfARemovedOwnerIsEmptied) {
   put_more(4);
   order(protocol::Action::kRemoveOwner, status(0).member.identity.name);

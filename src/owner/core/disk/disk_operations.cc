@@ -21,9 +21,16 @@ void DiskOperations::read(DiskCopy& copy, std::optional<Extent> into, Done done)
   context_.drive->read(add(copy, kind, std::move(done)), copy.row, into);
 }
 
+void DiskOperations::sync(const DiskLabel& label) {
+  unsynced_.on_sync_begun();
+  context_.drive->sync({}, label);
+}
+
 bool DiskOperations::on_done(const DiskCompletion& completion) {
   auto entry = under_way_.extract(completion.id);
   if (!entry) {
+    unsynced_.on_synced(completion.result);
+    count(Kind::kSync, 0, completion.result);
     return false;
   }
   Operation& operation = entry.mapped();
@@ -39,6 +46,7 @@ bool DiskOperations::on_done(const DiskCompletion& completion) {
   }
   if (is_write) {
     copy.row.hash = completion.hash;
+    unsynced_.on_written(operation.row);
     has_failed_latest_write_ = has_failed && !operation.is_overdue;
   } else if (operation.done) {  // One that was abandoned has failed for that.
     copy.is_unreadable = has_failed;

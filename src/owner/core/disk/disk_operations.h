@@ -4,6 +4,7 @@
 #include <map>
 
 #include "owner/core/disk/disk_copies.h"
+#include "owner/core/disk/unsynced_writes.h"
 
 namespace poolkv::owner {
 
@@ -24,10 +25,13 @@ class DiskOperations {
   // Neither calls `done` at once. A write ends its copy unless it succeeds and `done` saves that.
   void write(DiskCopy& copy, Extent from, Done done);
   void read(DiskCopy& copy, std::optional<Extent> into, Done done);
-  // False if the operation is not one of these.
+  void sync(const DiskLabel& label);
+  // False if the operation was a sync.
   bool on_done(const DiskCompletion& completion);
 
   protocol::DiskState state() const;
+  UnsyncedWrites& unsynced() { return unsynced_; }
+  const UnsyncedWrites& unsynced() const { return unsynced_; }
   // While an overdue operation has not ended, nothing should begin that can wait.
   bool takes_work() const { return state_ == protocol::DiskState::kWorking && overdue_ == 0; }
   // A drive may be far behind with its writes, and still read well.
@@ -42,7 +46,7 @@ class DiskOperations {
   Time last_mishap() const { return last_mishap_; }
 
  private:
-  enum class Kind : uint8_t { kWrite, kLoad, kCheck };
+  enum class Kind : uint8_t { kWrite, kLoad, kCheck, kSync };
 
   struct Operation {
     DiskRowId row{};
@@ -63,6 +67,7 @@ class DiskOperations {
   protocol::DiskState state_;  // Leaving stalls and errors aside.
   std::map<DiskOpId, Operation> under_way_;
   DiskOpId last_id_{};  // Zero is left for the label's syncs, of which there is one at a time.
+  UnsyncedWrites unsynced_;
   uint64_t bytes_under_way_ = 0;
   size_t overdue_ = 0;
   size_t overdue_reads_ = 0;  // Among those.

@@ -27,11 +27,13 @@ class DiskTier {
   void begin() { operations_.begin(); }
   void give_up() { operations_.give_up(); }
 
+  UnsyncedWrites& unsynced() { return operations_.unsynced(); }
   Loader& loader() { return loader_; }
   DiskEvictor& evictor() { return evictor_; }
   WriteBehind& write_behind() { return write_behind_; }
 
-  // False if the operation is not the tier's.
+  void sync(const DiskLabel& label) { operations_.sync(label); }
+  // False if the operation was that.
   bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
   // Calls `done`, never at once, when the copy has been read, or that has failed.
   void check(DiskCopy& copy, std::function<void()> done) { scrubber_.check(copy, std::move(done)); }
@@ -44,6 +46,8 @@ class DiskTier {
   bool is_working() const { return operations_.takes_work(); }
   Time missed_until() const { return catch_up_.missed_until(); }
   const DiskOperations& operations() const { return operations_; }
+  // Whether a sync that succeeded now would leave every copy durable.
+  bool is_durable() const { return operations_.unsynced().are_trusted(); }
   protocol::DiskReport report() const;
   // Adds the disk's part to that of the pool.
   protocol::Fill complete(protocol::Fill fill, bool is_reclaiming) const;

@@ -91,15 +91,10 @@ void KeptDisk::give_up() {
 
 void KeptDisk::on_synced(DiskResult result) {
   const bool closes = std::exchange(syncing_, std::nullopt) == Purpose::kToClose;
-  if (result != DiskResult::kDone) {
-    has_failed_ = true;
-    ++context_.counters.disk->errors;
-  }
-  is_closed_ = closes && must_close_ && !has_failed_;
+  is_closed_ = closes && must_close_ && tier_.is_durable();
   if (stage_ == Stage::kTakingOver && result != DiskResult::kDone) {
     tier_.give_up();  // Until a later one succeeds.
   } else if (stage_ == Stage::kTakingOver) {
-    has_failed_ = false;
     stage_ = Stage::kOwn;
     tier_.begin();
   }
@@ -126,9 +121,21 @@ void KeptDisk::poll() {
     take_over();
   }
   fleet_.set_disk_kept(stage_ != Stage::kUnused);  // It has registered as an heir all the same.
+  read_back_doubted();
   if ((stage_ == Stage::kOwn || stage_ == Stage::kTakingOver) && !syncing_ &&
       (must_close_ ? is_closing() : syncs_.due(context_.now))) {
     sync();
+  }
+}
+
+void KeptDisk::read_back_doubted() {
+  UnsyncedWrites& unsynced = tier_.unsynced();
+  while (const std::optional<DiskRowId> row = unsynced.take_doubted()) {
+    if (DiskCopy& copy = copies_.at(*row); copy.is_saved()) {
+      tier_.check(copy, [&] { unsynced.on_read_back(copy.row.id, !copy.is_unreadable); });
+    } else {
+      unsynced.on_read_back(*row, /*is_settled=*/true);
+    }
   }
 }
 
@@ -171,8 +178,7 @@ bool KeptDisk::was_closed_by_last_run() const {
 void KeptDisk::sync() {
   const bool is_in_doubt =
       !is_vouched_for_ && copies_.count(DiskStage::kFound) > 0 && enforced(Safeguard::kKeepDoubt);
-  const bool is_exact = !is_in_doubt && !has_failed_;
-  auto runs = is_exact ? links_.runs().latest(label_.master_runs) : label_.master_runs;
+  auto runs = is_in_doubt ? label_.master_runs : links_.runs().latest(label_.master_runs);
   // Either would have an heir trust the rows before masters that may have forgotten a clear.
   if (must_close_ || runs != label_.master_runs) {
     tier_.end_all_cleared();
@@ -181,18 +187,18 @@ void KeptDisk::sync() {
             .fleet = links_.fleet_selector().fleet(),
             .writer = context_.self,
             .observed_commits = links_.observed_commits(),
-            .is_closed_cleanly = must_close_ && is_exact,
+            .is_closed_cleanly = must_close_ && !is_in_doubt,
             .master_runs = std::move(runs)};
   syncing_ = must_close_ ? Purpose::kToClose : Purpose::kRoutine;
-  context_.drive->sync({}, label_);
+  tier_.sync(label_);
 }
 
 bool KeptDisk::outlives_run() const {
-  return stage_ == Stage::kOwn && !has_failed_ && fleet_.is_pool_known();
+  return stage_ == Stage::kOwn && tier_.is_durable() && fleet_.is_pool_known();
 }
 
 bool KeptDisk::is_closing() const {
-  return must_close_ && stage_ == Stage::kOwn && !is_closed_ && !has_failed_;
+  return must_close_ && stage_ == Stage::kOwn && !is_closed_ && tier_.is_durable();
 }
 
 }  // namespace poolkv::owner

@@ -31,7 +31,7 @@ class KeptDisk {
   bool awaits_order() const { return awaits_order_ && verdict_ == Verdict::kPending; }
   // Whether a successor could reclaim what is written now.
   bool outlives_run() const;
-  bool is_sound() const { return !is_unread() && !has_failed_; }  // So far.
+  bool is_sound() const { return !is_unread() && tier_.is_durable(); }  // For now.
 
   // Once the owner heeds no master any more; and if it does so again after all.
   void close() { must_close_ = true; }
@@ -61,6 +61,7 @@ class KeptDisk {
   bool is_awaited() const;
   bool was_closed_by_last_run() const;
   void sync();
+  void read_back_doubted();
 
   Context& context_;
   MasterLinks& links_;
@@ -81,7 +82,6 @@ class KeptDisk {
 
   Ticker syncs_{1s};  // A power cut may take so much of the latest writes.
   std::optional<Purpose> syncing_;
-  bool has_failed_ = false;  // No later sync makes up for one that has.
   bool must_close_ = false;
   bool is_closed_ = false;
 };

@@ -1,0 +1,37 @@
+#include "owner/core/disk/unsynced_writes.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+constexpr size_t kRowsReadBackAtOnce = 8;
+
+}  // namespace
+
+void UnsyncedWrites::on_synced(DiskResult result) {
+  has_failed_ = result != DiskResult::kDone;
+  if (has_failed_) {
+    for (Rows* rows : {&written_, &covered_, &due_}) {
+      doubted_.merge(std::exchange(*rows, {}));
+    }
+  } else {
+    due_.merge(std::exchange(doubted_, {}));
+  }
+}
+
+std::optional<DiskRowId> UnsyncedWrites::take_doubted() {
+  if (due_.empty() || being_read_ == kRowsReadBackAtOnce) {
+    return std::nullopt;
+  }
+  ++being_read_;
+  return due_.extract(due_.begin()).value();
+}
+
+void UnsyncedWrites::on_read_back(DiskRowId row, bool is_settled) {
+  --being_read_;
+  if (!is_settled) {
+    doubted_.insert(row);
+  }
+}
+
+}  // namespace poolkv::owner
