@@ -117,14 +117,15 @@ TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoo
   put_more(5 * kInAPool);
   write_nothing_more();
   put_more(32);
-  rig_.hold_checks(true);
-  rig_.restart(0, {});
-  rig_.restart(1, {});
-  rig_.pass(1s);
+  for (const size_t host :
+       {0, 1}) {  // With the disks in doubt, only the pools are claimed at first.
+    rig_.drive(host).label().master_runs = {protocol::MasterRun{1}};
+    rig_.restart(host, {});
+  }
+  rig_.pass(3s);
   stop_both();
-  rig_.set_latency(0, 50ms);
-  rig_.set_latency(1, 50ms);
-  rig_.hold_checks(false);
+  EXPECT_FALSE(both_go(1s));
+  rig_.give({.action = protocol::Action::kReclaimDisks});
   ASSERT_TRUE(both_go(30s));
   expect_latest_on_both_disks(32);
 }
