@@ -240,6 +240,14 @@ void OwnerDrive::step(const Action& action) {
   owner_.after(delay, [this, action] { faults.is_hung ? step(action) : action(); });
 }
 
+// A save may have begun since the bytes were read, and have found no whole copy to show the oracle.
+void OwnerDrive::note_load(const protocol::Value& value, Extent into) {
+  ++world_.tally.disk_loads;
+  if (crc32c(owner_.pool()->bytes(into)) == value.checksum) {
+    cluster_.oracle.on_good_copy(owner_.machine(), value.key, value.checksum);
+  }
+}
+
 // The core hears of it a little later, and may abandon it meanwhile.
 void OwnerDrive::end(DiskOpId id, DiskResult result) {
   owner_.after(world_.between(0us, 100us), [this, id, result] {
@@ -250,7 +258,9 @@ void OwnerDrive::end(DiskOpId id, DiskResult result) {
     } else if (const Operation operation = under_way_.extract(id).mapped();
                result == DiskResult::kDone) {
       completion.hash = operation.row.hash;
-      world_.tally.disk_loads += !operation.is_write && operation.extent ? 1 : 0;
+      if (!operation.is_write && operation.extent) {
+        note_load(operation.row.value, *operation.extent);
+      }
     }
     owner_.core().on_disk_done(completion, owner_.clock());
   });

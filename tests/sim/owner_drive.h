@@ -62,6 +62,7 @@ class OwnerDrive : public owner::Drive {
   void write_row(owner::DiskOpId id);
   void write_label(owner::DiskOpId id, const owner::DiskLabel& label);
   void carry_out_clear(owner::DiskRowId row);
+  void note_load(const protocol::Value& value, Extent into);
   void end(owner::DiskOpId id, owner::DiskResult result);
 
   Cluster& cluster_;

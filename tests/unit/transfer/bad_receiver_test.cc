@@ -117,7 +117,8 @@ TEST_F(BadReceiverTest, RepeatsANote) {
   receiver.write(frame);
   receiver.write(frame);
   ASSERT_TRUE(source_.eventually([&](const State& state) {
-    return state.notes.size() > 1 || source_.counters().protocol_errors > 0;
+    // The first is told only at the end of its run, after the second has been counted.
+    return state.notes.size() + source_.counters().protocol_errors > 1;
   }));
   EXPECT_EQ(source_.state().notes.size(), 1);
 }
