@@ -13,5 +13,5 @@ had been left to it.
 **Tests.** The `unmounted` cases in tests/cluster/disk/test_unread_disks.py;
 `DiskRestarts.LastCopiesOutlastStartsOnOtherDisks`, which catches the switch `await-unread-disk`.
 
-**Cost.** A new drive is `unusable` until the old one's copies have been repaired. If every holder of some value has
+**Cost.** A new drive is `unusable` until the old one has no last copy (bug 530). If every holder of some value has
 lost its drive, the fleet is unhealthy until an operator gives `--fresh` or `poolkv remove`.

@@ -144,6 +144,7 @@ struct Renewed {
   HintSince<Format::k11, LogIndex> clears_hold_through;
   // Frames are most of this master's work. Writes should wait a little for one that goes anyway.
   HintSince<Format::k11, bool> is_crowded;
+  HintSince<Format::k12, bool> is_readable;  // Every value of the shard has a usable copy.
 };
 
 // The leader does not know this epoch, or counts it as over.

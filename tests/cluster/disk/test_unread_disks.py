@@ -188,7 +188,7 @@ def test_a_disk_is_not_erased_when_its_owner_outlives_another_fleet(fleet: Clust
     assert contents(second, PINS) == PINS
 
 
-@known_bug(590)
+@known_bug(531)
 def test_stale_files_under_the_mount_point_do_not_pass_for_the_disk(fleet: Cluster) -> None:
     """An earlier start before the mount leaves such files, once repair has ended its wait."""
     for owner in fleet.owners:

@@ -37,7 +37,8 @@ protocol::Renewed ShardLeader::renewal() const {
           .is_whole = shortfall_.is_none(),
           .term_span = term_span_,
           .roster = state_.roster().version,
-          .clears_hold_through = state_.clears_hold_through()};
+          .clears_hold_through = state_.clears_hold_through(),
+          .is_readable = shortfall_.leaves_all_readable()};
 }
 
 void ShardLeader::prefetch(const Errand& errand, int step) {

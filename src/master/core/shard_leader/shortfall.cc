@@ -24,6 +24,9 @@ void Shortfall::step(Time now) {
     this_lap_.degraded = last_lap_.degraded = 0;
   }
   is_lap_owed_ = is_lap_owed_ && next_page_ > 0;
+  if (next_page_ == 0 && is_informed) {
+    this_lap_.readable_under = state_.roster().version;
+  }
   const RecordTable& records = state_.records();
   for (int page = 0; page < kPagesCountedPerStep && next_page_ < records.page_count(); ++page) {
     for (const protocol::Record& record : records.page(next_page_++)) {
@@ -71,8 +74,11 @@ bool Shortfall::may_lack_zones() const {
 }
 
 void Shortfall::count(const protocol::Holders& holders) {
-  this_lap_.degraded +=
-      state_.roster().usable_copies(holders, stranded_) < protocol::named(holders).size() ? 1 : 0;
+  const size_t usable = state_.roster().usable_copies(holders, stranded_);
+  this_lap_.degraded += usable < protocol::named(holders).size() ? 1 : 0;
+  if (usable == 0) {
+    this_lap_.readable_under.reset();
+  }
   if (zones_.has_zones()) {
     this_lap_.in_one_zone += zones_.is_in_one_zone(holders) ? 1 : 0;
     this_lap_.could_be_wider += zones_.could_be_wider(holders) ? 1 : 0;

@@ -21,6 +21,8 @@ class Shortfall {
   uint64_t values() const;
   // Whether the last step found no copy missing, under the roster that is in force now.
   bool is_none() const { return whole_under_ == state_.roster().version; }
+  // Whether a whole lap under that roster found a usable copy of every value.
+  bool leaves_all_readable() const { return last_lap_.readable_under == state_.roster().version; }
   // The holders with copies on disks that do not read. A record does not say in which tier a copy
   // lies, so none of theirs counts. Sorted.
   std::span<const Incarnation> stranded() const { return stranded_; }
@@ -35,6 +37,7 @@ class Shortfall {
     uint64_t degraded = 0;
     uint64_t in_one_zone = 0;
     uint64_t could_be_wider = 0;
+    std::optional<LogIndex> readable_under;
   };
 
   // False if some holder has yet to tell this leader of its disk.

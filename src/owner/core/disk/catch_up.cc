@@ -34,8 +34,8 @@ Time DiskCatchUp::missed_until() const {
 }
 
 bool DiskCatchUp::is_out_of_order() const {
-  const bool may_open_in_time =
-      operations_.state() == protocol::DiskState::kOpening && context_.now < open_by_;
+  const bool may_open_in_time = operations_.state() == protocol::DiskState::kOpening &&
+                                context_.now < open_by_ && !has_kept_pool_;
   return !operations_.is_sound() && !may_open_in_time;
 }
 

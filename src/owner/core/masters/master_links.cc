@@ -158,6 +158,7 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   group.admitted_saves = renewed.admitted_saves;
   group.is_crowded = *renewed.is_crowded;
   group.has_been_whole |= renewed.is_whole;
+  group.is_readable = renewed.is_whole || *renewed.is_readable;
   witness(shard, renewed.term_span);
   if (!group.earlier_deadline) {
     hooks_.show_lease(shard, group.epoch, group.deadline);
@@ -237,6 +238,12 @@ std::vector<GroupId> MasterLinks::unleased_shards(Time now) const {
 
 size_t MasterLinks::shards_never_whole() const {
   return state_.settings.shards - std::ranges::count(groups_, true, &Group::has_been_whole);
+}
+
+bool MasterLinks::is_every_value_readable() const {
+  return has_every_lease(state_.now) &&
+         std::cmp_equal(std::ranges::count(groups_, true, &Group::is_readable),
+                        state_.settings.shards);
 }
 
 bool MasterLinks::can_ask(GroupId shard) const {

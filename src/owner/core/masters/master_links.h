@@ -82,6 +82,7 @@ class MasterLinks {
   bool has_every_lease(Time now) const { return unleased_shards(now).empty(); }
   // How many shards have had some value short of copies ever since this owner joined.
   size_t shards_never_whole() const;
+  bool is_every_value_readable() const;
   bool can_ask(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
@@ -134,6 +135,7 @@ class MasterLinks {
     uint64_t revocations = 0;  // In this epoch.
     bool owes_confirmation = false;
     bool has_been_whole = false;
+    bool is_readable = false;
     bool is_crowded = false;
     bool has_failed_over = false;  // To this leader.
   };

@@ -1,6 +1,7 @@
 #include "owner/core/reclaim/kept_disk.h"
 
 #include "base/sabotage.h"
+#include "protocol/timing.h"
 
 namespace poolkv::owner {
 
@@ -9,6 +10,8 @@ namespace {
 // Workers wait meanwhile. A larger disk has a longer index to read.
 constexpr Duration kTimeToOpen = 5s;
 constexpr uint64_t kPagesOpenedPerSecond = 128 * kGiB / kDiskPageBytes;
+// Holders that have lost their power with this one still count as live for a while.
+constexpr Duration kTimeToNoticeDeaths = 3 * protocol::kSilentAfter;
 
 }  // namespace
 
@@ -66,10 +69,11 @@ void KeptDisk::examine() {
     copies_.restore(std::move(rows));
   } else if (is_awaited()) {
     context_.host.on_disk_dropped(
-        "it is not the one that the last run had. It is used once other hosts have made up for "
-        "that one's copies. If they cannot, mount it and restart this owner, or give its values up "
-        "with --fresh");
+        "it is not the one that the last run had. It is used once every value can be read on other "
+        "hosts. If some cannot, mount that one and restart this owner, or give its values up with "
+        "--fresh");
     stage_ = Stage::kStandIn;
+    usable_by_ = context_.now + kTimeToNoticeDeaths;
     tier_.give_up();
     return;
   } else if (!rows.empty()) {
@@ -156,11 +160,17 @@ void KeptDisk::review() {
   if (stage_ == Stage::kOwn && !is_vouched_for_ && links_.has_every_lease(context_.now)) {
     is_vouched_for_ = pool.may_reclaim_disk ||
                       links_.runs().are_most_voters(label_.master_runs, context_.settings.shards);
-    awaits_order_ = !is_vouched_for_;
+    // The leaders answer first, and the other masters may yet vouch for it.
+    asks_for_order_at_ =
+        is_vouched_for_ ? Time::max()
+                        : std::min(asks_for_order_at_, context_.now + protocol::kCheckInTimeout);
   }
-  const bool is_held_up =
-      awaits_order_ || is_unread() || (context_.now >= usable_by_ && !tier_.is_working());
-  if (is_held_up && links_.shards_never_whole() == 0) {
+  const bool is_held_up = asks_for_order_at_ != Time::max() || is_unread() ||
+                          (context_.now >= usable_by_ && !tier_.is_working());
+  // Repair may need a new drive's room, so that waits only while the old one may have a last copy.
+  const bool is_replaced =
+      stage_ == Stage::kStandIn && context_.now >= usable_by_ && links_.is_every_value_readable();
+  if (is_replaced || (is_held_up && links_.shards_never_whole() == 0)) {
     verdict_ = Verdict::kDrop;
   } else if (stage_ == Stage::kOwn && is_vouched_for_) {
     verdict_ = Verdict::kReclaim;

@@ -28,7 +28,9 @@ class KeptDisk {
   void poll();
 
   Verdict verdict() const { return verdict_; }
-  bool awaits_order() const { return awaits_order_ && verdict_ == Verdict::kPending; }
+  bool awaits_order() const {
+    return context_.now >= asks_for_order_at_ && verdict_ == Verdict::kPending;
+  }
   // Whether a successor could reclaim what is written now.
   bool outlives_run() const;
   bool is_sound() const { return !is_unread() && tier_.is_durable(); }  // For now.
@@ -78,7 +80,7 @@ class KeptDisk {
   Ticker reviews_{25ms};
   Verdict verdict_;
   bool is_vouched_for_ = false;
-  bool awaits_order_ = false;
+  Time asks_for_order_at_ = Time::max();
 
   Ticker syncs_{1s};  // A power cut may take so much of the latest writes.
   std::optional<Purpose> syncing_;
