@@ -10,7 +10,8 @@ void DiskCatchUp::poll(bool is_reclaiming) {
     has_kept_pool_ = is_reclaiming && enforced(Safeguard::kFillNewDisk);
   }
   if (operations_.takes_work() && !std::exchange(has_worked_, true)) {
-    is_new_ = has_kept_pool_ && copies_.disk().by_row().empty();
+    is_new_ = (has_kept_pool_ || missed_until_ != made_up_for_) &&
+              copies_.disk().by_row().empty() && enforced(Safeguard::kFillNewDisk);
   }
   const bool misses_more = is_out_of_order() || (is_new_ && slots_left_ == 0);
   missed_until_ = misses_more ? context_.now : std::max(missed_until_, operations_.last_mishap());
