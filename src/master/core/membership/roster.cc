@@ -91,6 +91,12 @@ const Roster::Entry* Roster::keeper_of(Incarnation holder) const {
   return find(heir_of(holder).value_or(holder));
 }
 
+bool Roster::keeps_its_copies(Incarnation holder) const {
+  const Entry* keeper = keeper_of(holder);
+  return keeper != nullptr &&
+         (keeper->state == protocol::OwnerState::kLive || *keeper->pool == Pool::kAwaitsSuccessor);
+}
+
 Duration Roster::patience_with(Incarnation holder) const {
   const Entry* keeper = keeper_of(holder);
   if (keeper == nullptr) {

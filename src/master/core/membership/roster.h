@@ -78,6 +78,8 @@ struct Roster {
   std::optional<Incarnation> heir_of(Incarnation owner) const;
   // The owner whose pool has the holder's copies: itself, or its heir. Null if there is none.
   const Entry* keeper_of(Incarnation holder) const;
+  // Whether that one is live, or has said that it comes back.
+  bool keeps_its_copies(Incarnation holder) const;
   // For how long a holder may be away before its copies are made again elsewhere.
   Duration patience_with(Incarnation holder) const;
 

@@ -171,7 +171,7 @@ bool RepairTargets::would_flood(const Target& target, const Errand& errand) cons
   }
   const bool can_wait = errand.purpose != Purpose::kDrain && !record.pinned;
   return can_wait && (*to.disk == kUnwritable || *to.disk == kStranding) &&
-         leases_.has_sound_disk(roster_, record.holders, errand.replaces);
+         leases_.has_another_disk(roster_, record.holders, errand.replaces);
 }
 
 // No target gets as crowded as the holder was, or so crowded that it is relieved: pins never go

@@ -116,12 +116,16 @@ std::vector<Incarnation> ServingLeases::overdue(Time now) const {
   });
 }
 
-bool ServingLeases::has_sound_disk(const Roster& roster, const protocol::Holders& holders,
-                                   Incarnation except) const {
+bool ServingLeases::has_another_disk(const Roster& roster, const protocol::Holders& holders,
+                                     Incarnation except) const {
   return std::ranges::any_of(protocol::named(holders), [&](Incarnation holder) {
-    const Roster::Entry* entry = holder != except ? roster.find(holder) : nullptr;
-    return entry != nullptr && entry->state == protocol::OwnerState::kLive &&
-           *fill_of(holder).disk == protocol::DiskHealth::kSound;
+    if (holder == except || !roster.keeps_its_copies(holder)) {
+      return false;
+    }
+    const Incarnation keeper = roster.keeper_of(holder)->incarnation;
+    const protocol::Fill fill = fill_of(keeper);
+    return !has_epoch(keeper) ||
+           (*fill.disk != protocol::DiskHealth::kNone && !*fill.lacks_kept_disk);
   });
 }
 

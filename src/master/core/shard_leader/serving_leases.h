@@ -42,9 +42,9 @@ class ServingLeases {
   std::vector<Incarnation> owners() const;           // Those with an epoch. Sorted.
   std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.
-  // Whether a holder has that is neither away, nor leaving, nor `except`.
-  bool has_sound_disk(const Roster& roster, const protocol::Holders& holders,
-                      Incarnation except) const;
+  // Whether some holder but `except` keeps its copies, and is not known to be without a disk.
+  bool has_another_disk(const Roster& roster, const protocol::Holders& holders,
+                        Incarnation except) const;
 
   // These do nothing unless the owner has an epoch. The owner audits its copies in the next.
   void send(Incarnation owner, auto body, Urgency urgency = Urgency::kNow) {

@@ -211,7 +211,7 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
     protocol::Evict command = evict;
     command.spares_others =
         *evict.spares_others && (state_.roster().is_draining(owner) ||
-                                 leases_.has_sound_disk(state_.roster(), record->holders, owner));
+                                 leases_.has_another_disk(state_.roster(), record->holders, owner));
     proposals_.add(command);  // It rides with the next round.
   }
 }

@@ -264,8 +264,7 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
     if (roster_.is_draining(evict.asker)) {  // The others may be leaving it on their disks.
       return holder != evict.asker && !roster_.is_gone(holder);
     }
-    const Roster::Entry* entry = holder != evict.asker ? roster_.find(holder) : nullptr;
-    return entry != nullptr && entry->state == protocol::OwnerState::kLive;
+    return holder != evict.asker && roster_.keeps_its_copies(holder);
   };
   if (*evict.spares_others && std::ranges::any_of(named(record->holders), keeps_it)) {
     if (protocol::names(record->holders, evict.asker)) {

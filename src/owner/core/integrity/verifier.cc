@@ -90,7 +90,9 @@ void Verifier::give_way(const protocol::Verify& request) {
   if (copy == nullptr || copy->stage != DiskStage::kSaved || copy->row.is_pinned) {
     return;
   }
-  const bool is_save = *request.is_for_a_save || !protocol::names(copy->holders, request.sender);
+  // Older formats do not say. But a holder that stops asks only about what has been vouched for.
+  const bool is_save = *request.is_for_a_save || !copy->is_vouched_for ||
+                       !protocol::names(copy->holders, request.sender);
   if (is_save && loader_.is_stranded(*copy) && enforced(Safeguard::kGiveWayToSaves)) {
     disk_evictor_.evict(*copy);
   }

@@ -1,0 +1,54 @@
+"""An owner whose disk is bad ends no value that the disk of a rebooting holder has."""
+
+import os
+
+from disk_shim import DiskShim
+
+from harness import KIB, Node, metric, payload, put_eventually, wait_until
+from reboots import Start, boot, contents, put_on_disks, shut_down, start_with_disks
+
+SIZE = 512 * KIB
+VALUES = {f"key {number}": payload(number, SIZE) for number in range(150)}
+
+
+def missing(owner: Node, keys: list[str]) -> list[str]:
+    return [key for key, found in contents(owner, keys).items() if found != VALUES[key]]
+
+
+def test_a_shutdown_floods_no_owner_that_lacks_its_disk(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "128MiB")
+    bad, sound = fleet.owners
+    put_on_disks(fleet, VALUES.items())
+    shut_down([bad])
+    os.link(bad.disk / "poolkv.index", bad.disk / "link")  # No owner opens such a file.
+    boot([bad])
+    wait_until(lambda: 0 < fleet.status()["under_replicated"] < 110, "its pool has what fits")
+    shut_down([sound])
+    boot([sound])
+    assert missing(sound, list(VALUES)) == []
+
+
+def test_puts_beside_a_full_disk_end_nothing_that_a_rebooting_holder_has(
+    start_cluster: Start,
+) -> None:
+    fleet = start_with_disks(start_cluster, "128MiB", owners=3)
+    bad, sound, third = fleet.owners
+    shim = DiskShim(fleet.dir / "fault")
+    bad.restart(shim.command(bad.argv))
+    wait_until(bad.is_ready, "it is ready")
+    wait_until(lambda: metric(bad, 'disk_state{state="working"}'), "its disk works")
+    shim.set("full")
+    early, late = list(VALUES)[:40], list(VALUES)[40:]
+
+    with bad.connect() as store:
+        shut_down([third])
+        for key in early:
+            put_eventually(store, key, VALUES[key])
+        wait_until(lambda: metric(bad, 'disk_state{state="failing"}'), "its disk fails")
+        boot([third])
+        fleet.tool("wait", third.name)
+        shut_down([sound])
+        for key in late:
+            put_eventually(store, key, VALUES[key])
+    boot([sound])
+    assert missing(third, early) == []
