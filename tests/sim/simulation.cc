@@ -371,7 +371,10 @@ std::string Simulation::what_has_leaked() {
 
 void Simulation::await(const std::function<std::string()>& what_is_wrong) {
   while (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
-    if (mend_a_disk_that_repair_needs(cluster_)) {
+    const std::string wrong = what_is_wrong();
+    const bool awaits_repair =
+        wrong.ends_with("short of copies") || wrong.ends_with("is not ready");
+    if (awaits_repair && mend_a_disk_that_repair_needs(cluster_)) {
       continue;
     }
     log_the_masters();
