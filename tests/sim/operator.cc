@@ -105,7 +105,8 @@ void Operator::let_owners_reclaim_disks() {
   }
 }
 
-// Repairs have their chance first. Only a disk that is gone for good is given up.
+// Repairs have their chance first. Only a disk that is gone for good is given up, and
+// only if a value depends on it, or another fleet's is in its place.
 void Operator::see_to_unread_disk(OwnerProcess& owner) {
   const auto is_advised = [&owner] {
     return owner.incarnation() != Incarnation{} && owner.drive() != nullptr &&
@@ -114,10 +115,19 @@ void Operator::see_to_unread_disk(OwnerProcess& owner) {
   if (!is_advised()) {
     return;
   }
-  world_.after(5s, [&owner, is_advised, run = owner.run()] {
+  world_.after(5s, [this, &owner, is_advised, run = owner.run()] {
     if (owner.run() == run && is_advised()) {
-      const bool is_there = owner.drive()->image().label.id == raw(owner.core().fleet().pool());
-      is_there ? owner.kill() : owner.kill_with_pool();
+      bool is_any_unreadable = false;
+      cluster_.oracle.for_each_record([&](const protocol::Record& record) {
+        is_any_unreadable |= std::ranges::none_of(cluster_.owners, [&](const OwnerProcess* one) {
+          return one->incarnation() != Incarnation{} &&
+                 protocol::names(record.holders, one->incarnation());
+        });
+      });
+      const owner::DiskLabel& label = owner.drive()->image().label;
+      const bool is_gone = label.id != raw(owner.core().fleet().pool());
+      const bool is_foreign = label.id != 0 && label.fleet != cluster_.oracle.fleet();
+      is_foreign || (is_gone && is_any_unreadable) ? owner.kill_with_pool() : owner.kill();
       owner.start();
     }
   });

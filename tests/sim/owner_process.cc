@@ -302,7 +302,8 @@ void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
 
 void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what) {
   world_.require(what == owner::BadCopy::kDisowned || cluster_.oracle.may_lack(member_, value) ||
-                     cluster_.oracle.was_harmed_on_disk(name(), value) ||
+                     (what == owner::BadCopy::kDamagedOnDisk &&
+                      cluster_.oracle.was_harmed_on_disk(name(), value)) ||
                      keeper_.handed_over_rot(value.checksum),
                  name() + " took a good copy for a damaged one");
   if (what != owner::BadCopy::kDisowned) {
