@@ -53,6 +53,12 @@ def test_a_layers_setting_among_the_samplers_parts_engines(start):
     assert hit(attn_temperature_tuning=1, temperature=0.5, max_new_tokens=9) == ALL
 
 
+def test_the_defaults_of_vllms_own_sampler_do_not_part_engines(start):
+    start(0).run(TOKENS)
+    defaults = {"presence_penalty": 1.5, "frequency_penalty": 0.5, "skip_special_tokens": False}
+    assert start(3, override_generation_config=defaults).run(TOKENS) == ALL
+
+
 def test_a_variable_that_only_a_kernel_reads_parts_engines(start, monkeypatch):
     start(0).run(TOKENS)
     monkeypatch.setenv("MINIMAX_PORT_8000_TCP_ADDR", "a service of Kubernetes")

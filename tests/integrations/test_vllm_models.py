@@ -384,3 +384,15 @@ def test_a_decoder_finds_a_prefill_that_only_vllms_own_cache_had(start, kind, be
     prefill.run(tokens, transfer_params={"do_remote_decode": True})
     assert start(3, **shape).run(tokens) == whole
     assert prefill.run(tokens, transfer_params={"do_remote_decode": True}) >= whole
+
+
+@pytest.mark.parametrize("kind", LAYERS)
+def test_a_decoder_finds_a_cached_prefill_of_whole_chunks(start, kind):
+    """It computes the last token, so it needs the window before the last chunk."""
+    shape = {"layers": LAYERS[kind], "settings": PATIENT}
+    prefill, tokens = start(0, **shape), prompt("any", ALL)
+    prefill.run(tokens)
+    whole = start(3, **shape).run(tokens)
+    assert whole > 0 and prefill.scheduler.poolkv_watcher.resets.clear_pool()
+    prefill.run(tokens, transfer_params={"do_remote_decode": True})
+    assert start(3, **shape).run(tokens) == whole

@@ -10,6 +10,7 @@ import pytest
 
 import poolkv
 from harness import MIB, PATIENCE, read, wait_until
+from known_bugs import known_bug, promise, throughout
 
 
 async def awaiting(pending):
@@ -157,6 +158,37 @@ def test_a_call_is_cancelled_with_a_task_that_never_awaited_it(cluster, store, k
     with store.queue() as queue:
         asyncio.run(cancel_and_reuse(queue))
     assert read(store, key) is None
+
+
+@known_bug(550)
+def test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused(
+    cluster, store, elsewhere, key
+):
+    buffers = {f"{key} {number}": bytearray(b"given") for number in range(3)}
+
+    async def helper(call):
+        await asyncio.Event().wait()  # As for a semaphore.
+        await call
+
+    async def cancel_and_reuse(queue):
+        with cluster.owners[0].paused():
+            tasks = [
+                asyncio.create_task(helper(queue.put(name, buffer, timeout=None)))
+                for name, buffer in buffers.items()
+            ]
+            await asyncio.sleep(0.01)
+            for task in tasks:
+                task.cancel()
+            for task in tasks:
+                with suppress(asyncio.CancelledError):
+                    await task
+            for buffer in buffers.values():
+                buffer[:] = b"later"
+        with promise():  # Before the loop has another turn.
+            throughout(lambda: b"later" not in [read(elsewhere, name) for name in buffers])
+
+    with store.queue() as queue:
+        asyncio.run(cancel_and_reuse(queue))
 
 
 def test_a_call_that_another_task_awaits_outlives_a_cancelled_one(cluster, store, key):

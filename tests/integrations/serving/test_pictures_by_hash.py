@@ -55,9 +55,17 @@ def write_llava(folder):
     return folder
 
 
-def test_a_picture_that_is_given_only_by_its_hash_fails_alone(cluster, tmp_path):
+@pytest.mark.parametrize("has_neighbor", [False, True])
+def test_a_picture_that_is_given_only_by_its_hash_fails_alone(cluster, tmp_path, has_neighbor):
     flags = [*FLAGS, "--mm-processor-cache-gb", 0, "--enable-scale-out", "--load-format", "dummy"]
     flags += on_poolkv(cluster.owners[0], **PATIENT)
+    if has_neighbor:
+        other = {"kv_connector": "ExampleConnector", "kv_role": "kv_both"}
+        other["kv_connector_extra_config"] = {"shared_storage_path": str(tmp_path / "other")}
+        multi = {"kv_connector": "MultiConnector", "kv_role": "kv_both"}
+        multi["kv_load_failure_policy"] = "recompute"
+        multi["kv_connector_extra_config"] = {"connectors": [json.loads(flags[-1]), other]}
+        flags[-1] = json.dumps(multi)
     url = "data:image/png;base64," + base64.b64encode(picture(1)).decode()
     content = [{"type": "image_url", "image_url": {"url": url}}, {"type": "text", "text": "What?"}]
     chat = {

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from vllm.v1.outputs import KVConnectorOutput
+from vllm.v1.request import RequestStatus
 
 from poolkv.integrations.vllm.connector._provenance import Provenance
 from poolkv.integrations.vllm.connector._saves import Saves
@@ -41,7 +42,13 @@ class LostLoads:
         self._doubtful: dict[str, int] = {}
         # Until its true report comes, each with the pages that it may still write to.
         self._given_up: dict[str, list[Any]] = {}
+        # Waiting requests that did not fit beside those pages, and how many were free then.
+        self._too_large: dict[str, int] = {}
         watcher.amend_output = self._amend
+        self._allocate = self._tables.allocate_slots
+        self._tables.allocate_slots = self._try_to_allocate
+        self._is_unblocked = watcher.scheduler._handle_blocked_waiting_request
+        watcher.scheduler._handle_blocked_waiting_request = self._may_start
 
     def may_load(self, request: Any) -> bool:
         """vLLM counts ranks' reports by request, and would mix up those of two loads."""
@@ -54,6 +61,21 @@ class LostLoads:
         for pages in self._given_up.values():
             self._tables.block_pool.free_blocks(reversed(pages))
             pages.clear()
+
+    def _try_to_allocate(self, request: Any, *args: Any, **kwargs: Any) -> Any:
+        pages = self._allocate(request, *args, **kwargs)
+        if pages is None and request.status != RequestStatus.RUNNING and self.holds_pages():
+            self._too_large[request.request_id] = self._tables.block_pool.get_num_free_blocks()
+        return pages
+
+    def _may_start(self, request: Any) -> bool:
+        """vLLM serves nobody behind a request that does not fit, and a stall may never end."""
+        if not self._is_unblocked(request):
+            return False
+        if not self.holds_pages():
+            self._too_large.clear()
+        too_few = self._too_large.get(request.request_id)
+        return too_few is None or self._tables.block_pool.get_num_free_blocks() > too_few
 
     def _amend(self, output: Any) -> Any:
         self._note_failures()

@@ -271,7 +271,7 @@ class SchedulerSide:
     def _can_save_end(self, request: Any, found: Found, local_tokens: int) -> bool:
         """A hit in vLLM's own cache has only the last window, and a decoder loads whole chunks."""
         chunking = self._chunking
-        end = chunking.hashed_chunks(request)
+        end = min(chunking.hashed_chunks(request), self._skippable_chunks(request))
         if found.saved >= end or not self._config.kv_transfer_config.is_kv_producer:
             return True
         for index, group in enumerate(chunking.groups):

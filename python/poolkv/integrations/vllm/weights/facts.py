@@ -23,6 +23,9 @@ from poolkv.integrations.vllm.weights.hashes import keeps_hashes_to_itself
 # These propose tokens without a model, and so keep no attention state of their own.
 STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
 
+# vLLM's sampler takes these from a generation config too, though Transformers has no such names.
+_ONLY_VLLMS_SAMPLER = ("frequency_penalty", "presence_penalty", "skip_special_tokens")
+
 # A key covers every part of vLLM's configuration, and every field of each, but for those listed. So
 # one that nobody has judged costs hits, and never gives a wrong block.
 PARTS_NOT_IN_KEYS = (
@@ -178,7 +181,7 @@ def server_facts(config: Any) -> dict[str, object]:
 def _generation_facts(model: Any) -> object:
     """A model may keep settings of its layers among those of the sampler, as Llama 4 does."""
     given = model.try_get_generation_config() | model.override_generation_config
-    of_sampler = vars(transformers.GenerationConfig())
+    of_sampler = {*vars(transformers.GenerationConfig()), *_ONLY_VLLMS_SAMPLER}
     return plain({name: each for name, each in given.items() if name not in of_sampler})
 
 

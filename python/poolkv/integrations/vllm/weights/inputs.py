@@ -23,24 +23,33 @@ from poolkv.integrations.vllm.weights.hashes import rehash
 class InputNames:
     def __init__(self, config: Any) -> None:
         self._layout_fields = PlaceholderMetadataResolver(config.model_config).fields_for
-        # With a connector, vLLM takes inputs that are not shown from any client. Unless another
-        # connector brings their pages, 0.36 fails the request, and 0.32 ends in its encoder.
-        is_alone = config.kv_transfer_config.kv_connector != "MultiConnector"
-        self._needs_all_shown = is_alone and vllm.__version_tuple__ < (0, 36)
+        self._is_alone = config.kv_transfer_config.kv_connector != "MultiConnector"
 
     def give_to(self, request: Any) -> None:
         """Before the scheduler has it, so that the encoder's cache goes by these names too."""
         if inputs := request.mm_features:
+            self._refuse_unshown(request)
             request.mm_features = [replace(each, identifier=self._name_of(each)) for each in inputs]
             rehash(request)
+
+    def _refuse_unshown(self, request: Any) -> None:
+        """With a connector, vLLM takes inputs that are not shown from any client.
+
+        Unless a prefill server sends their pages, 0.36 fails the request, and 0.32 ends.
+        """
+        told = request.kv_transfer_params
+        is_sent = not self._is_alone and isinstance(told, dict) and told.get("do_remote_prefill")
+        if is_sent or vllm.__version_tuple__ >= (0, 36):
+            return
+        for feature in request.mm_features:
+            if not self._is_shown(feature):
+                raise ValueError(
+                    f"poolkv finds no pages by a uuid alone: send the {feature.modality} itself"
+                )
 
     def _name_of(self, feature: Any) -> str:
         item = feature.data
         is_shown = self._is_shown(feature)
-        if self._needs_all_shown and not is_shown:
-            raise ValueError(
-                f"poolkv finds no pages by a uuid alone: send the {feature.modality} itself"
-            )
         if item is None:  # It must not pass for one that was shown.
             return f"absent:{feature.identifier}"
         # vLLM's cache gives each later turn of a chat the same object.
