@@ -1,6 +1,5 @@
 """Bug 502: owners that repair from one slow holder crowd each other out, and none ever finishes."""
 
-
 from harness import MIB, payload, put_eventually, wait_until
 from hosts import masters_at
 from known_bugs import known_bug, promise
