@@ -27,6 +27,12 @@ bool is_there(const fs::path& path) {
   return fs::exists(fs::symlink_status(path, counts_as_absent));
 }
 
+Error in_the_way(const fs::path& path) {
+  return {ErrorCode::kInvalidArgument,
+          path.string() +
+              " is in the way, and `poolkv up` did not make it; move it, or choose another --dir"};
+}
+
 Result<> clear_out(const Cluster& old) {
   if (!find_processes(old.nodes()).empty()) {
     return Error{ErrorCode::kInvalidArgument,
@@ -42,6 +48,12 @@ Result<> clear_out(const Cluster& old) {
                                "use their values; run each argv in {0}/cluster.json to start it "
                                "again, or delete {0}/o*.disk, or choose another --dir",
                                old.dir)};
+    }
+  }
+  for (size_t number = 0; number < old.masters.size(); ++number) {
+    const fs::path disk = fmt::format("{}/m{}", old.dir, number);
+    if (old.masters[number].data_dir != disk && is_there(disk)) {
+      return in_the_way(disk);  // As when the folder has been renamed.
     }
   }
   if (Result<> killed = kill_nodes(old.keepers); !killed) {
@@ -71,10 +83,7 @@ Result<> check_nothing_is_in_the_way(const Cluster& cluster) {
     }
   }
   if (const auto taken = std::ranges::find_if(wanted, is_there); taken != wanted.end()) {
-    return Error{ErrorCode::kInvalidArgument,
-                 taken->string() +
-                     " is in the way, and `poolkv up` did not make it; move it, or choose another "
-                     "--dir"};
+    return in_the_way(*taken);
   }
   return {};
 }

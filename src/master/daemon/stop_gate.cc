@@ -16,6 +16,8 @@ bool must_stay(const std::string& name, std::vector<protocol::MasterStatus> answ
   std::set<std::string> asked;
   for (protocol::MasterStatus& answer : answers) {
     answer.caught_up &= answer.name == name || !answer.stop->is_imminent;
+    // Whether the others suffice does not depend on this one's disk.
+    answer.disk_stalled &= answer.name != name;
     if (answer.stop->is_asked) {
       asked.insert(answer.name);
     }

@@ -5,10 +5,8 @@ import shutil
 import signal
 
 from harness import wait_until
-from known_bugs import known_bug, promise
 
 
-@known_bug(540, by_a_race=True)
 def test_a_master_goes_while_both_others_are_well(start_cluster):
     fleet = start_cluster(owners=2, pool_mib=16, flags=("--shards=4",))
     master = fleet.masters[0]
@@ -19,6 +17,5 @@ def test_a_master_goes_while_both_others_are_well(start_cluster):
 
     os.kill(master.pid, signal.SIGTERM)
 
-    with promise():
-        wait_until(lambda: not master.is_running(), "it has gone", 20)
+    wait_until(lambda: not master.is_running(), "it has gone", 20)
     assert master.exit_status() == 0

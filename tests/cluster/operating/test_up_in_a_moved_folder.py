@@ -1,10 +1,8 @@
 """`poolkv up` in the renamed folder of a stopped cluster (bug 545)."""
 
 from harness import complaint, output_of
-from known_bugs import known_bug, promise
 
 
-@known_bug(545)
 def test_a_refused_up_changes_nothing(tmp_path):
     up = ["up", "--detach", "--masters=1", "--owners=2", "--pool=32MiB", "--disk=8MiB"]
     output_of("poolkv", *up, "--dir", tmp_path / "first")
@@ -12,5 +10,4 @@ def test_a_refused_up_changes_nothing(tmp_path):
     folder = (tmp_path / "first").rename(tmp_path / "moved")
     files = set(folder.rglob("*"))
     complaint("poolkv", *up, "--dir", folder)
-    with promise():
-        assert set(folder.rglob("*")) == files
+    assert set(folder.rglob("*")) == files
