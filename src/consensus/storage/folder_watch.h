@@ -24,14 +24,11 @@ class FolderWatch {
   bool is_whole() const { return is_whole_; }
 
  private:
-  using Identity = std::optional<std::pair<dev_t, ino_t>>;
-
-  static Identity identity_of(const Path& path);
   std::optional<Path> find_missing() const;
   void run(const std::stop_token& stop);
 
   const Path anchor_;
-  const Identity anchors_identity_;
+  const FileIdentity anchors_identity_;
   const ListFiles list_files_;
   const DiskEvents events_;
   std::atomic<bool> is_whole_ = true;

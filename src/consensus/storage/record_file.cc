@@ -1,6 +1,7 @@
 #include "consensus/storage/record_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -179,6 +180,12 @@ Result<> replace_file(const Path& path, ByteSpan payload) {
     return result;
   }
   return rename_durably(draft, path);
+}
+
+FileIdentity identity_of(const Path& path) {
+  struct stat found {};
+  return stat(path.c_str(), &found) == 0 ? FileIdentity({found.st_dev, found.st_ino})
+                                         : std::nullopt;
 }
 
 std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix) {

@@ -57,6 +57,10 @@ Result<> rename_durably(const Path& from, const Path& to);
 // Makes `payload` the only record of the file, at place 0: durably, and wholly or not at all.
 Result<> replace_file(const Path& path, ByteSpan payload);
 
+// Which file a name leads to, if any.
+using FileIdentity = std::optional<std::pair<dev_t, ino_t>>;
+FileIdentity identity_of(const Path& path);
+
 // The numbers of the files that are named `prefix` and a number, in order.
 std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix);
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/format_mark.h"
+#include "consensus/storage/manifest.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -45,7 +46,10 @@ bool read_snapshot_file(const Path& folder, GroupId group,
 }
 
 SnapshotFiles::SnapshotFiles(Path folder, LabelFile& label, DiskEvents events)
-    : folder_(std::move(folder)), label_(label), events_(std::move(events)) {
+    : folder_(std::move(folder)),
+      manifest_(identity_of(folder_ / kManifestFile)),
+      label_(label),
+      events_(std::move(events)) {
   std::ranges::copy(list_snapshots(folder_), std::inserter(saved_, saved_.end()));
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -130,6 +134,11 @@ Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
     }
   }
   job.snapshot.reset();
+  // The log is trimmed by it, so it must lie beside the manifest that will say so.
+  if (identity_of(folder_ / kManifestFile) != manifest_) {
+    return Error{ErrorCode::kInvalidArgument,
+                 folder_.string() + " is not the folder that this master has opened"};
+  }
   Result<> result = sync(*file);
   if (!result || !(result = rename_durably(draft, snapshot_path(folder_, job.group)))) {
     return result.error();

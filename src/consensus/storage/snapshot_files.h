@@ -39,6 +39,7 @@ class SnapshotFiles {
   Result<uint64_t> write(Job job, const Path& draft) const;
 
   const Path folder_;
+  const FileIdentity manifest_;
   LabelFile& label_;
   const DiskEvents events_;
 

@@ -1,6 +1,7 @@
-"""A master does not count on a folder that its next start would refuse (bugs 572 and 573)."""
+"""A master does not count on a folder that its next start would refuse (bugs 541, 572 and 573)."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -82,5 +83,38 @@ def test_a_backup_that_is_unpacked_over_a_folder_costs_no_disk_later(fleet: Clus
         shutil.copytree(backup, master.data_dir, dirs_exist_ok=True)
         master.restart()
         fleet.tool("wait")
+
+    assert_a_restart_of_all_loses_nothing(fleet)
+
+
+def test_a_folder_that_was_covered_for_a_while_lacks_nothing(start_cluster: Start):
+    fleet = start_cluster(masters=1, owners=2, pool_mib=32, flags=("--shards=2",))
+    for master in fleet.masters:
+        master.argv += ["--log-size", "1MiB"]  # Only so that snapshots come sooner.
+        master.restart()
+        fleet.tool("wait")
+    store = fleet.connect(0)
+
+    def turn_the_log_over() -> None:
+        for _ in range(400):
+            store.put_many(["hot"] * 300, [b"x"] * 300)
+
+    def save_into_snapshots(value: bytes) -> None:
+        for key in SAVED:
+            put_eventually(store, key, value, pin=True)
+        time.sleep(3)  # Until every group but the hot key's has had its last entry.
+        turn_the_log_over()
+
+    save_into_snapshots(b"old")
+    covered = [master.data_dir for master in fleet.masters]
+    for folder in covered:  # As a mount over it would.
+        folder.rename(f"{folder}.under")
+        folder.mkdir()
+    turn_the_log_over()  # The segment that was open would outlast the cover.
+    save_into_snapshots(b"saved")
+    for folder in covered:  # "Undo that", says the log.
+        folder.rename(f"{folder}.over")
+        Path(f"{folder}.under").rename(folder)
+    wait_until(lambda: turn_the_log_over() or fleet.status()["healthy"], "the fleet is healthy")
 
     assert_a_restart_of_all_loses_nothing(fleet)

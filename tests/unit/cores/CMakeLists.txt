@@ -65,10 +65,9 @@ if(POOLKV_SABOTAGE)
                     DiskTier.AFullDisk* DiskTier.TheScrub* DiskTier.NoPutWaits*
                     DiskTier.TheRows* DiskTier.ADiskThatIsOnlyBehind*)
   list(APPEND safeguards doubt-unclosed-disk keep-doubt doubt-old-disk await-unread-disk
-       write-out-before-going
-                         move-pins-at-shutdown)
+                         write-out-before-going move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
-                    DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
+                    DiskRestarts.LastCopiesOutlast* DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable
