@@ -136,6 +136,16 @@ def test_no_step_waits_for_the_store_even_for_a_lone_request(start, call):
     assert engine.cached_tokens[request.request_id] == ALL
 
 
+def test_a_request_ends_while_anothers_lookup_is_held_up(start):
+    engine = start(3)
+    request = engine.add(TOKENS, max_tokens=50)
+    engine.step_until(lambda: request.num_output_tokens > 0, "it runs")
+    with held_up("match") as is_waiting:
+        engine.add(prompt("other", len(TOKENS)))
+        await_answer(engine, request)
+        engine.step_until(is_waiting, "the other has asked the store")
+
+
 def test_a_hit_waits_for_one_step_and_a_miss_for_none(start):
     """If the store is quicker than a step."""
     start(0).run(TOKENS)
