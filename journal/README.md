@@ -19,7 +19,7 @@ and the choice. [baseline](baseline.md) is where the measurements start.
 ## The bugs
 
 One file for each: who found it, how it showed, its cause, the fix, its tests and its cost. Those without a number were found along the way.
-[cost-of-fixes.md](cost-of-fixes.md) sums up the costs, and [promises.md](../tests/promises.md) says which promises the open
+[cost-of-fixes.md](cost-of-fixes.md) and [cost-of-0.3.md](cost-of-0.3.md) sum up the costs, and [promises.md](../tests/promises.md) says which promises the open
 ones break. [The unreleased work](unreleased-work.md) tells what became of a line of work that was set aside for these fixes.
 
 | Kind | Entries |

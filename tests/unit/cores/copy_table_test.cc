@@ -78,8 +78,9 @@ class CopyTableTest : public testing::Test {
     }
     std::vector<Bytes> images = {image(bytes)};
     for (int status = 0; waitpid(child, &status, 0) == child && WIFSTOPPED(status);) {
-      if (Bytes now = image(bytes); now != images.back()) {
-        images.push_back(std::move(now));
+      // Under a sanitizer, to compare byte by byte at every step would take many minutes.
+      if (std::memcmp(memory_.data(), images.back().data(), bytes) != 0) {
+        images.push_back(image(bytes));
       }
       ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr);
     }

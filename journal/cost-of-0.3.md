@@ -1,0 +1,24 @@
+# What 0.3's fixes cost
+
+## Speed
+
+`poolkv-bench replay --workload chat`, on an idle machine of 32 cores, three runs of each commit in turn. Every byte was right.
+
+| | 77d5f522 | 99a9627d |
+|---|---|---|
+| A restore's p99, in ms | 5.36, 5.85, 7.26 | 6.34, 6.21, 6.24 |
+| Its p50 | 1.22, 1.44, 1.40 | 1.34, 1.40, 1.39 |
+| A save's p99 | 19.6, 20.1, 20.1 | 19.9, 21.4, 20.0 |
+| Core-seconds | 18.3, 19.7, 20.4 | 19.2, 20.8, 19.6 |
+
+The median p99 is 7% higher, and within the old range. That is over loopback, where nothing is encrypted. The traces, disks, links between machines and engines were not timed.
+
+## Availability and formats
+
+- Values whose holders' disks are all unread give `Retry`, and `poolkv wait` fails, until an operator acts.
+- A roll call waits for owners whose disks hang or are of an unknown fleet, and for every listed master.
+- A reboot waits without limit for an owner that has last copies.
+- While an owner is away, pins under a quota wait for 8 s after each change of the root's leader.
+- A killed worker's `in_place` slots keep their room for 30 s.
+- Engines' caches start cold, and some of their settings are refused.
+- Everything new on the wire and on masters' disks is format 12.
