@@ -33,7 +33,7 @@ Error in_the_way(const fs::path& path) {
               " is in the way, and `poolkv up` did not make it; move it, or choose another --dir"};
 }
 
-Result<> clear_out(const Cluster& old) {
+Result<> check_it_may_go(const Cluster& old) {
   if (!find_processes(old.nodes()).empty()) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("a cluster is running in {0}; stop it with `poolkv down --dir {0}`, "
@@ -50,29 +50,26 @@ Result<> clear_out(const Cluster& old) {
                                old.dir)};
     }
   }
-  for (size_t number = 0; number < old.masters.size(); ++number) {
-    const fs::path disk = fmt::format("{}/m{}", old.dir, number);
-    if (old.masters[number].data_dir != disk && is_there(disk)) {
-      return in_the_way(disk);  // As when the folder has been renamed.
-    }
-  }
-  if (Result<> killed = kill_nodes(old.keepers); !killed) {
-    return killed;
-  }
-  std::error_code shows_in_the_next_step;
+  return {};
+}
+
+// Only what `up` has made in this very place, and so no master's folder if it has been renamed.
+std::vector<fs::path> leftovers_of(const Cluster& old) {
+  std::vector<fs::path> leftovers;
   if (is_there(credentials_in(old.dir) / kMarkOfUp)) {
-    fs::remove_all(credentials_in(old.dir), shows_in_the_next_step);
+    leftovers.push_back(credentials_in(old.dir));
   }
   for (size_t number = 0; number < old.masters.size(); ++number) {
     const fs::path disk = fmt::format("{}/m{}", old.dir, number);
     if (old.masters[number].data_dir == disk) {
-      fs::remove_all(disk, shows_in_the_next_step);
+      leftovers.push_back(disk);
     }
   }
-  return {};
+  return leftovers;
 }
 
-Result<> check_nothing_is_in_the_way(const Cluster& cluster) {
+Result<> check_nothing_is_in_the_way(const Cluster& cluster,
+                                     const std::vector<fs::path>& leftovers = {}) {
   std::vector<fs::path> wanted;
   if (!cluster.credentials.empty()) {
     wanted.push_back(credentials_in(cluster.dir));
@@ -82,6 +79,8 @@ Result<> check_nothing_is_in_the_way(const Cluster& cluster) {
       wanted.emplace_back(node.data_dir);
     }
   }
+  std::erase_if(wanted,
+                [&](const fs::path& path) { return std::ranges::count(leftovers, path) > 0; });
   if (const auto taken = std::ranges::find_if(wanted, is_there); taken != wanted.end()) {
     return in_the_way(*taken);
   }
@@ -117,18 +116,28 @@ Result<Fd> prepare_folder(const std::string& dir) {
     return Error{made.error().code,
                  made.error().message + "; give --dir a folder that only you can change"};
   }
-  Result<Fd> lock = lock_folder(dir);
-  if (!lock || !is_there(dir + "/cluster.json")) {
-    return lock;
+  return lock_folder(dir);
+}
+
+Result<> make_room_for(const Cluster& cluster) {
+  if (!is_there(cluster.dir + "/cluster.json")) {
+    return {};
   }
-  const Result<Cluster> old = read_cluster(fs::canonical(dir));
+  const Result<Cluster> old = read_cluster(cluster.dir);
   if (!old) {
     return Error{old.error().code, old.error().message + "; move it, or choose another --dir"};
   }
-  if (const Result<> cleared = clear_out(*old); !cleared) {
-    return cleared.error();
+  const std::vector<fs::path> leftovers = leftovers_of(*old);
+  Result<> done = check_it_may_go(*old);
+  if (!done || !(done = check_nothing_is_in_the_way(cluster, leftovers)) ||
+      !(done = kill_nodes(old->keepers))) {
+    return done;
   }
-  return lock;
+  for (const fs::path& path : leftovers) {
+    std::error_code shows_in_the_next_step;
+    fs::remove_all(path, shows_in_the_next_step);
+  }
+  return {};
 }
 
 Result<> furnish_folder(const Cluster& cluster) {

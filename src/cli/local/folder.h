@@ -6,10 +6,12 @@
 
 namespace poolkv::local {
 
-// Makes it if need be, and deletes the masters' files and the credentials of an earlier cluster
-// that has stopped, unless its owners' disks are there. Gives a lock that keeps any other `poolkv
-// up` out.
+// Makes it if need be, and gives a lock that keeps any other `poolkv up` out.
 Result<Fd> prepare_folder(const std::string& dir);
+
+// Deletes the masters' files and the credentials of an earlier cluster that has stopped. It changes
+// nothing if that one's owners' disks are there, or anything else is in the way.
+Result<> make_room_for(const Cluster& cluster);
 
 // Writes cluster.json and the credentials, unless something is in the way.
 Result<> furnish_folder(const Cluster& cluster);

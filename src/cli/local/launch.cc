@@ -146,6 +146,9 @@ Result<Cluster> launch(LaunchOptions options) {
   options.dir = fs::canonical(options.dir);
   PortPicker ports;
   Cluster cluster = plan_cluster(options, ports);
+  if (const Result<> made = make_room_for(cluster); !made) {
+    return made.error();
+  }
   const Result<> furnished = furnish_folder(cluster);
   if (auto done = furnished ? bring_up(cluster, options) : furnished; !done) {
     (void)stop(cluster);  // The first error is the one to tell.

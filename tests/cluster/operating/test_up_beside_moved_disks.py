@@ -1,10 +1,8 @@
 """`poolkv up` in a renamed folder, once m0 has been moved away as it advises (bug 583)."""
 
 from harness import complaint, output_of
-from known_bugs import known_bug, promise
 
 
-@known_bug(583)
 def test_an_up_that_is_refused_for_an_owners_disk_changes_nothing(tmp_path):
     up = ["up", "--detach", "--masters=1", "--owners=2", "--pool=32MiB", "--disk=8MiB"]
     output_of("poolkv", *up, "--dir", tmp_path / "first")
@@ -13,5 +11,4 @@ def test_an_up_that_is_refused_for_an_owners_disk_changes_nothing(tmp_path):
     (folder / "m0").rename(tmp_path / "aside")
     files = set(folder.rglob("*"))
     complaint("poolkv", *up, "--dir", folder)
-    with promise():
-        assert set(folder.rglob("*")) == files
+    assert set(folder.rglob("*")) == files
