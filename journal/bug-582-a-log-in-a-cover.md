@@ -6,6 +6,14 @@ with one master only.
 
 **Cause.** Segments are made by name, which [541's fix](bug-541-snapshots-in-a-cover.md) left as it was.
 
-**Open.** No fix was tried.
+**Fix.** A master opens its folder once, as a `Folder`, and makes, renames, lists and reads every file through that
+descriptor: segments, spares, snapshots, the label and the cluster id. So 541's check has gone. Only the watch and the
+operator's orders still go by name, since they are about what others see. The status tells of a cover as before.
 
-**Test.** `test_a_restart_soon_after_a_cover_has_gone_loses_nothing`.
+A folder that is deleted and made again used to get the later segments. Now no file can be made, so the log goes on in
+its open segment, and masters in that state can still be restarted one at a time.
+
+**Cost.** One descriptor.
+
+**Test.** `test_a_restart_soon_after_a_cover_has_gone_loses_nothing`, which now waits for a new segment in either
+folder, `NothingGoesIntoAFolderThatHasTakenItsName` and `TheLogGoesOnInAFolderThatHasBeenDeleted`.

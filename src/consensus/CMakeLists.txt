@@ -32,7 +32,7 @@ add_dependencies(poolkv_consensus poolkv_raft_binding)
 target_link_libraries(poolkv_consensus PUBLIC poolkv_census PRIVATE ${binding})
 
 add_library(poolkv_file_disk STATIC
-  storage/file_disk.cc storage/file_log.cc storage/folder_watch.cc
+  storage/file_disk.cc storage/file_log.cc storage/folder.cc storage/folder_watch.cc
   storage/label.cc storage/manifest.cc
   storage/record_file.cc storage/segment_stock.cc storage/snapshot_files.cc)
 target_link_libraries(poolkv_file_disk PUBLIC poolkv_base)

@@ -24,7 +24,8 @@ void run(Input& input) {
   }
 
   const MemoryFile on_disk(file);
-  consensus::RecordReader reader(on_disk.path());
+  const consensus::Path path = on_disk.path();
+  consensus::RecordReader reader(*consensus::Folder::open(path.parent_path()) / path.filename());
   master::ShardState state;
   place = 0;
   while (const auto payload = reader.next(place++)) {

@@ -14,10 +14,11 @@ class FileDisk final : public Disk {
   //
   // A disk that has lost anything that it had synced, or one of the caller's `id_files`, may have
   // forgotten a promise. Its data is moved to set-aside/, and it is an empty one.
-  static Result<std::unique_ptr<FileDisk>> open(const Path& folder, const std::string& master_name,
+  static Result<std::unique_ptr<FileDisk>> open(const Path& path, const std::string& master_name,
                                                 const DiskEvents& events,
                                                 const std::vector<std::string>& id_files = {});
 
+  const Folder& folder() const { return folder_; }
   MasterId id() const { return label_.id(); }
   // Only while it has no group.
   Result<> make_founder(const std::string& master_name);
@@ -39,13 +40,13 @@ class FileDisk final : public Disk {
   std::optional<SaveResult> take_save_result() override { return snapshots_.take_result(); }
 
  private:
-  FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events,
+  FileDisk(Fd lock, Folder folder, Label label, Fd manifest, const DiskEvents& events,
            const std::vector<std::string>& id_files);
 
   std::vector<Path> files(const std::vector<std::string>& id_files);
 
   const Fd lock_;
-  const Path folder_;
+  const Folder folder_;
   LabelFile label_;
   SnapshotFiles snapshots_;
   FileLog log_;

@@ -1,6 +1,8 @@
 #include "consensus/storage/file_log.h"
 
+#include <fcntl.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include "base/check.h"
 #include "base/format_mark.h"
@@ -19,16 +21,16 @@ constexpr uint64_t kMostGrowth = 256 * kKiB;
 
 }  // namespace
 
-SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
+SegmentsRead read_segments(const Folder& folder, const Manifest& manifest,
                            const std::function<void(Position, ByteSpan)>& add) {
   Position whole_until = manifest.log_start;
   Position end = whole_until;
-  std::vector<std::pair<Path, uint64_t>> used_bytes;
+  std::vector<std::pair<FolderEntry, uint64_t>> used_bytes;
   std::optional<RecordReader> before_the_gap;
   for (Position position : list_segments(folder)) {
     const bool follows_on = position <= whole_until;
-    const Path path = segment_path(folder, position);
-    RecordReader reader(path);
+    const FolderEntry segment = segment_file(folder, position);
+    RecordReader reader(segment);
     while (const auto record = reader.next_if_readable(position)) {
       add(position, *record);
       if (position <= whole_until) {
@@ -38,7 +40,7 @@ SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
       end = std::max(end, position);
     }
     if (const auto used = reader.end_of_records()) {
-      used_bytes.emplace_back(path, *used);
+      used_bytes.emplace_back(segment, *used);
     }
     if (follows_on) {
       before_the_gap = std::move(reader);
@@ -51,7 +53,7 @@ SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
   return {whole_until, end, std::move(used_bytes)};
 }
 
-FileLog::FileLog(Path folder, LabelFile& label, DiskEvents events, Fd manifest,
+FileLog::FileLog(Folder folder, LabelFile& label, DiskEvents events, Fd manifest,
                  std::function<uint64_t()> count_snapshots)
     : folder_(std::move(folder)),
       label_(label),
@@ -67,9 +69,9 @@ Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
   const SegmentsRead found = read_segments(folder_, manifest, add);
   // It was whole when the disk was opened. If the disk has failed since, the next start will see.
   POOLKV_CHECK(found.whole_until >= std::max(found.end, manifest.log_end));
-  for (const auto& [path, used] : found.used_bytes) {
-    std::error_code only_wastes_room;
-    std::filesystem::resize_file(path, used, only_wastes_room);
+  for (const auto& [segment, used] : found.used_bytes) {
+    // A failure only wastes room.
+    std::ignore = ftruncate(segment.open(O_WRONLY).get(), static_cast<off_t>(used));
   }
   durable_ = written_ = found.end;
   return found.end;
@@ -158,8 +160,10 @@ Result<> FileLog::update_manifest(Position start, bool durably) {
 }
 
 bool FileLog::needs_new_segment(size_t bytes) {
-  return !segment_ || (offset_ > 0 && offset_ + bytes > kSegmentBytes) ||
-         (!is_segment_prewritten_ && offset_ >= kMostGrowth && stock_.has_spare());
+  const bool is_due = (offset_ > 0 && offset_ + bytes > kSegmentBytes) ||
+                      (!is_segment_prewritten_ && offset_ >= kMostGrowth && stock_.has_spare());
+  // A deleted folder takes no new file, and its master is to go on voting: see folder_watch.h.
+  return !segment_ || (is_due && !folder_.is_deleted());
 }
 
 Result<> FileLog::write(ByteSpan records) {

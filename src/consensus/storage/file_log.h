@@ -12,18 +12,18 @@ namespace poolkv::consensus {
 struct SegmentsRead {
   Position whole_until = 0;  // How far the records go on from the manifest's start without a gap.
   Position end = 0;          // Of the last record, even beyond a gap.
-  std::vector<std::pair<Path, uint64_t>> used_bytes;  // Of each segment that could be read.
+  std::vector<std::pair<FolderEntry, uint64_t>> used_bytes;  // Of each segment that could be read.
 };
 
 // Passes on each segment's records, up to the first that is torn or damaged.
-SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
+SegmentsRead read_segments(const Folder& folder, const Manifest& manifest,
                            const std::function<void(Position, ByteSpan)>& add);
 
 // Writes on a thread of its own. All that is appended during one sync shares the next. It also
 // keeps the manifest, for which `count_snapshots` says how many of those are durable.
 class FileLog {
  public:
-  FileLog(Path folder, LabelFile& label, DiskEvents events, Fd manifest,
+  FileLog(Folder folder, LabelFile& label, DiskEvents events, Fd manifest,
           std::function<uint64_t()> count_snapshots);
 
   // It also gives back the room that earlier runs have left unused in their segments.
@@ -41,7 +41,7 @@ class FileLog {
   Result<> write(ByteSpan records);
   Result<> update_manifest(Position start, bool durably);
 
-  const Path folder_;
+  const Folder folder_;
   LabelFile& label_;
   const DiskEvents events_;
   const Fd manifest_;

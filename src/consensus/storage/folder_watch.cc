@@ -1,6 +1,7 @@
 #include "consensus/storage/folder_watch.h"
 
 #include <pthread.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <condition_variable>
@@ -15,6 +16,12 @@ FolderWatch::FolderWatch(Path anchor, ListFiles list_files, DiskEvents events)
       list_files_(std::move(list_files)),
       events_(std::move(events)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+FolderWatch::FileIdentity FolderWatch::identity_of(const Path& path) {
+  struct stat found {};
+  return stat(path.c_str(), &found) == 0 ? FileIdentity({found.st_dev, found.st_ino})
+                                         : std::nullopt;
+}
 
 std::optional<Path> FolderWatch::find_missing() const {
   if (identity_of(anchor_) != anchors_identity_) {

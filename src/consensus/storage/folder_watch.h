@@ -6,10 +6,11 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 
 #include "consensus/storage/disk_events.h"
-#include "consensus/storage/record_file.h"
+#include "consensus/storage/folder.h"
 
 namespace poolkv::consensus {
 
@@ -24,6 +25,10 @@ class FolderWatch {
   bool is_whole() const { return is_whole_; }
 
  private:
+  // Which file a name leads to, if any.
+  using FileIdentity = std::optional<std::pair<dev_t, ino_t>>;
+
+  static FileIdentity identity_of(const Path& path);
   std::optional<Path> find_missing() const;
   void run(const std::stop_token& stop);
 

@@ -23,25 +23,25 @@ Format Label::format() const {
   return version == kVersionOfFormat10 ? Format::k10 : static_cast<Format>(version);
 }
 
-Result<Label> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name) {
+Result<Label> check_label(const Folder& folder, ByteSpan bytes, const std::string& master_name) {
   const uint32_t version = decode_first<uint32_t>(bytes).value_or(0);
   const std::optional<Label> label = decode<Label>(bytes);
   if (!is_readable(version) || !label) {
     return Error{ErrorCode::kInvalidArgument,
-                 folder.string() + " has format " + std::to_string(version) +
+                 folder.path().string() + " has format " + std::to_string(version) +
                      ", and this program reads only format " + to_string(kOldestFormat) + " to " +
                      to_string(kNewestFormat) +
                      "; run the release that wrote it, or the one after"};
   }
   if (label->master_name != master_name) {
-    return Error{ErrorCode::kInvalidArgument, folder.string() + " belongs to the master '" +
+    return Error{ErrorCode::kInvalidArgument, folder.path().string() + " belongs to the master '" +
                                                   label->master_name +
                                                   "'; give this one a data folder of its own"};
   }
   return *label;
 }
 
-Result<> write_label(const Path& folder, const Label& label) {
+Result<> write_label(const Folder& folder, const Label& label) {
   return replace_file(folder / kLabelFile, encode(label));
 }
 

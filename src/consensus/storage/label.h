@@ -23,13 +23,13 @@ struct Label {
 };
 
 // An error unless it is this master's, and of a format that this program reads.
-Result<Label> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name);
-Result<> write_label(const Path& folder, const Label& label);
+Result<Label> check_label(const Folder& folder, ByteSpan bytes, const std::string& master_name);
+Result<> write_label(const Folder& folder, const Label& label);
 
 // The label of an open disk, for any of its threads.
 class LabelFile {
  public:
-  LabelFile(Path folder, Label label) : folder_(std::move(folder)), label_(std::move(label)) {}
+  LabelFile(Folder folder, Label label) : folder_(std::move(folder)), label_(std::move(label)) {}
 
   MasterId id() const;
   Result<> set_id(MasterId id);
@@ -39,7 +39,7 @@ class LabelFile {
  private:
   Result<> replace(Format format, MasterId id);
 
-  const Path folder_;
+  const Folder folder_;
   mutable std::mutex mutex_;
   Label label_;
 };

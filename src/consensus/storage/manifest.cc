@@ -4,7 +4,7 @@
 
 namespace poolkv::consensus {
 
-std::optional<Manifest> read_manifest(const Path& folder) {
+std::optional<Manifest> read_manifest(const Folder& folder) {
   RecordReader reader(folder / kManifestFile);
   const std::optional<ByteSpan> record = reader.next(0);
   return record ? decode<Manifest>(*record) : std::nullopt;

@@ -16,7 +16,7 @@ struct Manifest {
   uint64_t snapshots = 0;  // Files. Each is replaced, but none is ever removed.
 };
 
-std::optional<Manifest> read_manifest(const Path& folder);
+std::optional<Manifest> read_manifest(const Folder& folder);
 // In place, and within one sector, so it is never torn. It is not synced.
 Result<> write_manifest(const Fd& file, const Manifest& manifest);
 

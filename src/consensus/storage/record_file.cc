@@ -1,7 +1,6 @@
 #include "consensus/storage/record_file.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,11 +31,11 @@ void drop_cached_pages(const Fd& file) {
 
 // The error may pass, and may have struck other masters too. So it must not be taken for damage,
 // or for the end of the records. Files are read only at the start, so nothing is cut short.
-[[noreturn]] void give_up_reading(const Path& path, std::error_code error) {
+[[noreturn]] void give_up_reading(const std::string& complaint) {
   std::fprintf(stderr,
-               "poolkv-master: cannot read %s: %s. Start this master again once its device works, "
-               "or on an empty disk if it never will\n",
-               path.c_str(), error.message().c_str());
+               "poolkv-master: %s. Start this master again once its device works, or on an empty "
+               "disk if it never will\n",
+               complaint.c_str());
   _exit(1);
 }
 
@@ -51,8 +50,8 @@ void append_record(uint64_t place, ByteSpan payload, Bytes& out) {
   out.insert(out.end(), payload.begin(), payload.end());
 }
 
-RecordReader::RecordReader(Path path)
-    : path_(std::move(path)), file_(open(path_.c_str(), O_RDONLY | O_CLOEXEC)) {
+RecordReader::RecordReader(const FolderEntry& entry)
+    : path_(entry.path()), file_(entry.open(O_RDONLY)) {
   const off_t size = file_ ? lseek(file_.get(), 0, SEEK_END) : -1;
   if (size >= 0) {
     file_size_ = static_cast<uint64_t>(size);
@@ -69,7 +68,7 @@ std::optional<ByteSpan> RecordReader::next(uint64_t place) {
 
 void RecordReader::give_up_if_unreadable() const {
   if (error_) {
-    give_up_reading(path_, error_);
+    give_up_reading("cannot read " + path_.string() + ": " + error_.message());
   }
 }
 
@@ -104,10 +103,10 @@ bool RecordReader::read(void* into, size_t size) {
   return true;
 }
 
-Result<Fd> open_for_writing(const Path& path) {
-  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+Result<Fd> open_for_writing(const FolderEntry& entry) {
+  Fd file = entry.open(O_WRONLY | O_CREAT);
   if (!file) {
-    return errno_error("cannot write " + path.string());
+    return errno_error("cannot write " + entry.path().string());
   }
   return file;
 }
@@ -151,26 +150,11 @@ Result<> settle(const Fd& file) {
   return synced;
 }
 
-Result<> sync_folder(const Path& path) {
-  const Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || fsync(folder.get()) != 0) {
-    return errno_error("cannot sync the folder " + path.string());
-  }
-  return {};
-}
-
-Result<> rename_durably(const Path& from, const Path& to) {
-  if (rename(from.c_str(), to.c_str()) != 0) {
-    return errno_error("cannot make " + to.string());
-  }
-  return sync_folder(to.parent_path());
-}
-
-Result<> replace_file(const Path& path, ByteSpan payload) {
+Result<> replace_file(const FolderEntry& entry, ByteSpan payload) {
   Bytes record;
   append_record(0, payload, record);
-  const Path draft = path.string() + "-new";
-  unlink(draft.c_str());  // A write to it may have failed.
+  const FolderEntry draft = entry.with_suffix("-new");
+  draft.remove();  // A write to it may have failed.
   const Result<Fd> file = open_for_writing(draft);
   if (!file) {
     return file.error();
@@ -179,21 +163,16 @@ Result<> replace_file(const Path& path, ByteSpan payload) {
   if (!result || !(result = sync(*file))) {
     return result;
   }
-  return rename_durably(draft, path);
+  return draft.rename_durably_to(entry);
 }
 
-FileIdentity identity_of(const Path& path) {
-  struct stat found {};
-  return stat(path.c_str(), &found) == 0 ? FileIdentity({found.st_dev, found.st_ino})
-                                         : std::nullopt;
-}
-
-std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix) {
+std::vector<uint64_t> list_numbered(const Folder& folder, std::string_view prefix) {
+  const Result<std::vector<std::string>> names = folder.list();
+  if (!names) {
+    give_up_reading(names.error().message);
+  }
   std::vector<uint64_t> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator file(folder, error); file != end(file);
-       file.increment(error)) {
-    const std::string name = file->path().filename();
+  for (const std::string& name : *names) {
     uint64_t number = 0;
     if (name.starts_with(prefix) &&
         std::from_chars(&name[prefix.size()], name.data() + name.size(), number).ec ==
@@ -201,9 +180,6 @@ std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix)
         name.substr(prefix.size()) == std::to_string(number)) {
       numbers.push_back(number);
     }
-  }
-  if (error) {
-    give_up_reading(folder, error);
   }
   std::ranges::sort(numbers);
   return numbers;

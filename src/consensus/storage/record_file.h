@@ -2,15 +2,12 @@
 // covers a `place` that is not written down, so a record is believed only where it was meant to be.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 
 #include "base/bytes.h"
-#include "base/system.h"
+#include "consensus/storage/folder.h"
 
 namespace poolkv::consensus {
-
-using Path = std::filesystem::path;
 
 void append_record(uint64_t place, ByteSpan payload, Bytes& out);
 
@@ -18,7 +15,7 @@ void append_record(uint64_t place, ByteSpan payload, Bytes& out);
 class RecordReader {
  public:
   // A file that is missing has no records.
-  explicit RecordReader(Path path);
+  explicit RecordReader(const FolderEntry& entry);
 
   // Valid until the next call. Empty at the end, or if the record is torn or damaged.
   std::optional<ByteSpan> next(uint64_t place);
@@ -42,7 +39,7 @@ class RecordReader {
   Bytes payload_;
 };
 
-Result<Fd> open_for_writing(const Path& path);
+Result<Fd> open_for_writing(const FolderEntry& entry);
 Result<> write_at(const Fd& file, uint64_t offset, ByteSpan bytes);
 // After a failure, all that was written since the last sync must be written again.
 Result<> sync(const Fd& file);
@@ -50,18 +47,11 @@ Result<> sync(const Fd& file);
 Result<> write_back(const Fd& file, uint64_t offset, uint64_t size);
 // For a file that an earlier run wrote. Afterwards, whatever is read from it is on the device.
 Result<> settle(const Fd& file);
-Result<> sync_folder(const Path& path);
-// Renames, and makes that durable.
-Result<> rename_durably(const Path& from, const Path& to);
 
 // Makes `payload` the only record of the file, at place 0: durably, and wholly or not at all.
-Result<> replace_file(const Path& path, ByteSpan payload);
-
-// Which file a name leads to, if any.
-using FileIdentity = std::optional<std::pair<dev_t, ino_t>>;
-FileIdentity identity_of(const Path& path);
+Result<> replace_file(const FolderEntry& entry, ByteSpan payload);
 
 // The numbers of the files that are named `prefix` and a number, in order.
-std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix);
+std::vector<uint64_t> list_numbered(const Folder& folder, std::string_view prefix);
 
 }  // namespace poolkv::consensus

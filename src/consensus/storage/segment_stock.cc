@@ -1,7 +1,5 @@
 #include "consensus/storage/segment_stock.h"
 
-#include <unistd.h>
-
 namespace poolkv::consensus {
 namespace {
 
@@ -9,24 +7,24 @@ constexpr std::string_view kSegmentPrefix = "log-";
 constexpr std::string_view kSparePrefix = "spare-";
 constexpr size_t kMaxSpares = 8;
 
-Path numbered(const Path& folder, std::string_view prefix, uint64_t number) {
+FolderEntry numbered(const Folder& folder, std::string_view prefix, uint64_t number) {
   return folder / (std::string(prefix) + std::to_string(number));
 }
 
 }  // namespace
 
-std::vector<Position> list_segments(const Path& folder) {
+std::vector<Position> list_segments(const Folder& folder) {
   return list_numbered(folder, kSegmentPrefix);
 }
 
-Path segment_path(const Path& folder, Position start) {
+FolderEntry segment_file(const Folder& folder, Position start) {
   return numbered(folder, kSegmentPrefix, start);
 }
 
-SegmentStock::SegmentStock(Path folder) : folder_(std::move(folder)) {
+SegmentStock::SegmentStock(Folder folder) : folder_(std::move(folder)) {
   // If the log has been cut short, an old spare's records could pass for new ones.
   for (const uint64_t number : list_numbered(folder_, kSparePrefix)) {
-    unlink(numbered(folder_, kSparePrefix, number).c_str());
+    numbered(folder_, kSparePrefix, number).remove();
   }
   const std::vector<Position> found = list_segments(folder_);
   segments_.assign(found.begin(), found.end());
@@ -34,7 +32,7 @@ SegmentStock::SegmentStock(Path folder) : folder_(std::move(folder)) {
 }
 
 Result<Fd> SegmentStock::begin_segment(Position start) {
-  Path source = folder_ / "log-new";
+  FolderEntry source = folder_ / "log-new";
   std::unique_lock lock(mutex_);
   if (!spares_.empty()) {
     source = std::move(spares_.back());
@@ -45,7 +43,7 @@ Result<Fd> SegmentStock::begin_segment(Position start) {
   if (!file) {
     return file;
   }
-  if (const auto renamed = rename_durably(source, segment_path(folder_, start)); !renamed) {
+  if (const auto renamed = source.rename_durably_to(segment_file(folder_, start)); !renamed) {
     return renamed.error();
   }
   lock.lock();
@@ -66,7 +64,7 @@ std::vector<Path> SegmentStock::files() {
   const std::lock_guard lock(mutex_);
   std::vector<Path> paths;
   std::ranges::transform(segments_, std::back_inserter(paths),
-                         [&](Position start) { return segment_path(folder_, start); });
+                         [&](Position start) { return segment_file(folder_, start).path(); });
   return paths;
 }
 
@@ -87,15 +85,15 @@ void SegmentStock::run(const std::stop_token& stop) {
       seen = changes_;
     }
     lock.unlock();
-    const Path spare = new_spare_path();
+    const FolderEntry spare = name_a_spare();
     bool is_made = false;
     if (trimmed) {
-      is_made = rename(segment_path(folder_, *trimmed).c_str(), spare.c_str()) == 0 && is_wanted;
+      is_made = segment_file(folder_, *trimmed).rename_to(spare) && is_wanted;
     } else {
       is_made = is_wanted && prewrite(spare);
     }
     if (!is_made) {
-      unlink(spare.c_str());
+      spare.remove();
     }
     lock.lock();
     if (is_made) {
@@ -113,12 +111,12 @@ std::optional<Position> SegmentStock::take_trimmed() {
   return start;
 }
 
-Path SegmentStock::new_spare_path() {
+FolderEntry SegmentStock::name_a_spare() {
   return numbered(folder_, kSparePrefix, ++spares_made_);
 }
 
-bool SegmentStock::prewrite(const Path& path) {
-  const Result<Fd> file = open_for_writing(path);
+bool SegmentStock::prewrite(const FolderEntry& spare) {
+  const Result<Fd> file = open_for_writing(spare);
   // Larger writes would make larger pages in the cache, and every sync walks the whole of its page.
   const Bytes zeros(16 * kKiB);
   for (uint64_t end = zeros.size(); end <= kSegmentBytes; end += zeros.size()) {

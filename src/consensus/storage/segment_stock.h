@@ -11,15 +11,15 @@ namespace poolkv::consensus {
 
 inline constexpr uint64_t kSegmentBytes = 8 * kMiB;
 
-std::vector<Position> list_segments(const Path& folder);
-Path segment_path(const Path& folder, Position start);
+std::vector<Position> list_segments(const Folder& folder);
+FolderEntry segment_file(const Folder& folder, Position start);
 
 // The log's files, each named for the position at which it starts. A thread of its own keeps a
 // spare one ready whose blocks are all written, because overwriting needs no sync of the file
 // system's journal. Trimmed segments become spares, so a log in its steady state allocates nothing.
 class SegmentStock {
  public:
-  explicit SegmentStock(Path folder);
+  explicit SegmentStock(Folder folder);
 
   Result<Fd> begin_segment(Position start);
   bool has_spare();
@@ -29,16 +29,16 @@ class SegmentStock {
  private:
   void run(const std::stop_token& stop);
   std::optional<Position> take_trimmed();
-  Path new_spare_path();
-  static bool prewrite(const Path& path);
+  FolderEntry name_a_spare();
+  static bool prewrite(const FolderEntry& spare);
 
-  const Path folder_;
+  const Folder folder_;
   uint64_t spares_made_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::deque<Position> segments_;
-  std::vector<Path> spares_;
+  std::vector<FolderEntry> spares_;
   Position trimmed_ = 0;
   uint64_t changes_ = 1;
 

@@ -1,11 +1,9 @@
 #include "consensus/storage/snapshot_files.h"
 
 #include <pthread.h>
-#include <unistd.h>
 
 #include "base/check.h"
 #include "base/format_mark.h"
-#include "consensus/storage/manifest.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -19,7 +17,7 @@ uint64_t place_of(GroupId group, uint64_t chunks_before) {
 
 }  // namespace
 
-std::vector<GroupId> list_snapshots(const Path& folder) {
+std::vector<GroupId> list_snapshots(const Folder& folder) {
   std::vector<GroupId> groups;
   for (const uint64_t number : list_numbered(folder, kPrefix)) {
     groups.push_back(static_cast<GroupId>(number));
@@ -27,13 +25,13 @@ std::vector<GroupId> list_snapshots(const Path& folder) {
   return groups;
 }
 
-Path snapshot_path(const Path& folder, GroupId group) {
+FolderEntry snapshot_file(const Folder& folder, GroupId group) {
   return folder / (std::string(kPrefix) + std::to_string(raw(group)));
 }
 
-bool read_snapshot_file(const Path& folder, GroupId group,
+bool read_snapshot_file(const Folder& folder, GroupId group,
                         const std::function<bool(ByteSpan)>& add) {
-  RecordReader reader(snapshot_path(folder, group));
+  RecordReader reader(snapshot_file(folder, group));
   for (uint64_t chunks = 0;; ++chunks) {
     const auto chunk = reader.next(place_of(group, chunks));
     if (!chunk || chunk->empty()) {
@@ -45,11 +43,8 @@ bool read_snapshot_file(const Path& folder, GroupId group,
   }
 }
 
-SnapshotFiles::SnapshotFiles(Path folder, LabelFile& label, DiskEvents events)
-    : folder_(std::move(folder)),
-      manifest_(identity_of(folder_ / kManifestFile)),
-      label_(label),
-      events_(std::move(events)) {
+SnapshotFiles::SnapshotFiles(Folder folder, LabelFile& label, DiskEvents events)
+    : folder_(std::move(folder)), label_(label), events_(std::move(events)) {
   std::ranges::copy(list_snapshots(folder_), std::inserter(saved_, saved_.end()));
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -63,7 +58,7 @@ std::vector<Path> SnapshotFiles::files() {
   const std::lock_guard lock(mutex_);
   std::vector<Path> paths;
   std::ranges::transform(saved_, std::back_inserter(paths),
-                         [&](GroupId group) { return snapshot_path(folder_, group); });
+                         [&](GroupId group) { return snapshot_file(folder_, group).path(); });
   return paths;
 }
 
@@ -85,7 +80,7 @@ std::optional<SaveResult> SnapshotFiles::take_result() {
 
 void SnapshotFiles::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "snapshots");
-  const Path draft = folder_ / "snapshot-new";
+  const FolderEntry draft = folder_ / "snapshot-new";
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [&] { return !jobs_.empty(); })) {
     Job job = std::move(jobs_.front());
@@ -94,7 +89,7 @@ void SnapshotFiles::run(const std::stop_token& stop) {
     lock.unlock();
     const Result<uint64_t> size = write(std::move(job), draft);
     if (!size) {
-      unlink(draft.c_str());
+      draft.remove();
       events_.on_trouble(size.error());
     }
     lock.lock();
@@ -105,8 +100,8 @@ void SnapshotFiles::run(const std::stop_token& stop) {
   }
 }
 
-Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
-  unlink(draft.c_str());
+Result<uint64_t> SnapshotFiles::write(Job job, const FolderEntry& draft) const {
+  draft.remove();
   const Result<Fd> file = open_for_writing(draft);
   if (!file) {
     return file.error();
@@ -134,13 +129,8 @@ Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
     }
   }
   job.snapshot.reset();
-  // The log is trimmed by it, so it must lie beside the manifest that will say so.
-  if (identity_of(folder_ / kManifestFile) != manifest_) {
-    return Error{ErrorCode::kInvalidArgument,
-                 folder_.string() + " is not the folder that this master has opened"};
-  }
   Result<> result = sync(*file);
-  if (!result || !(result = rename_durably(draft, snapshot_path(folder_, job.group)))) {
+  if (!result || !(result = draft.rename_durably_to(snapshot_file(folder_, job.group)))) {
     return result.error();
   }
   return size;

@@ -12,16 +12,16 @@
 
 namespace poolkv::consensus {
 
-std::vector<GroupId> list_snapshots(const Path& folder);
-Path snapshot_path(const Path& folder, GroupId group);
+std::vector<GroupId> list_snapshots(const Folder& folder);
+FolderEntry snapshot_file(const Folder& folder, GroupId group);
 // False if the file is damaged, or `add` returned false.
-bool read_snapshot_file(const Path& folder, GroupId group,
+bool read_snapshot_file(const Folder& folder, GroupId group,
                         const std::function<bool(ByteSpan)>& add);
 
 // A file for each group, written one at a time on a thread of its own.
 class SnapshotFiles {
  public:
-  SnapshotFiles(Path folder, LabelFile& label, DiskEvents events);
+  SnapshotFiles(Folder folder, LabelFile& label, DiskEvents events);
 
   // Those that are durable. Any thread may ask.
   uint64_t count();
@@ -36,10 +36,9 @@ class SnapshotFiles {
   };
 
   void run(const std::stop_token& stop);
-  Result<uint64_t> write(Job job, const Path& draft) const;
+  Result<uint64_t> write(Job job, const FolderEntry& draft) const;
 
-  const Path folder_;
-  const FileIdentity manifest_;
+  const Folder folder_;
   LabelFile& label_;
   const DiskEvents events_;
 

@@ -42,14 +42,14 @@ std::optional<ClusterId> merge(ClusterId ours, const ClusterId& theirs) {
   return ours;
 }
 
-ClusterId read_cluster_id(const std::filesystem::path& data_dir) {
-  consensus::RecordReader reader(data_dir / kClusterIdFile);
+ClusterId read_cluster_id(const consensus::Folder& folder) {
+  consensus::RecordReader reader(folder / kClusterIdFile);
   const auto record = reader.next(0);
   return record ? decode<ClusterId>(*record).value_or(ClusterId{}) : ClusterId{};
 }
 
-Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& id) {
-  return consensus::replace_file(data_dir / kClusterIdFile, encode(id));
+Result<> write_cluster_id(const consensus::Folder& folder, const ClusterId& id) {
+  return consensus::replace_file(folder / kClusterIdFile, encode(id));
 }
 
 }  // namespace poolkv::master

@@ -5,9 +5,9 @@
 
 #include <poolkv/result.h>
 
-#include <filesystem>
 #include <optional>
 
+#include "consensus/storage/folder.h"
 #include "master/core/membership/bootstrap.h"
 
 namespace poolkv::master {
@@ -31,7 +31,7 @@ ClusterId draw_cluster_id(const std::vector<BootstrapGroup>& groups,
 // All that the two know together. Empty if they contradict each other.
 std::optional<ClusterId> merge(ClusterId ours, const ClusterId& theirs);
 
-ClusterId read_cluster_id(const std::filesystem::path& data_dir);
-Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& id);
+ClusterId read_cluster_id(const consensus::Folder& folder);
+Result<> write_cluster_id(const consensus::Folder& folder, const ClusterId& id);
 
 }  // namespace poolkv::master

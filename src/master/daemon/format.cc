@@ -37,7 +37,7 @@ Result<> write_disk(const Options& options, const ClusterId& cluster_id,
     return invalid(options.data_dir +
                    " is formatted already; start without --format, or give an empty folder");
   }
-  if (Result<> written = write_cluster_id(options.data_dir, cluster_id);
+  if (Result<> written = write_cluster_id((*disk)->folder(), cluster_id);
       !written || !(written = (*disk)->make_founder(options.daemon.name))) {
     return written;
   }

@@ -48,8 +48,8 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
       self_(disk.id()),
       process_(entropy() | 1),
       listed_(listed),
-      data_dir_(options.data_dir),
-      cluster_id_(read_cluster_id(data_dir_)),
+      folder_(disk.folder()),
+      cluster_id_(read_cluster_id(folder_)),
       links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
       node_(node_options(options, self_), *this, disk),
       master_(name_, self_, {entropy(), entropy()}, node_, *this, threading_for(options),
@@ -225,7 +225,7 @@ bool Server::check_cluster_id(LinkId link, const std::string& name, const Cluste
   if (*merged == cluster_id_) {
     return true;
   }
-  if (const auto written = write_cluster_id(data_dir_, *merged); !written) {
+  if (const auto written = write_cluster_id(folder_, *merged); !written) {
     spdlog::error(written.error().message);
     return false;
   }

@@ -74,7 +74,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   const MasterId self_;
   const uint64_t process_;
   const std::vector<protocol::MasterInfo> listed_;
-  const std::filesystem::path data_dir_;
+  const consensus::Folder folder_;
   ClusterId cluster_id_;
   std::set<std::string> foreigners_;           // Reported already.
   std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.

@@ -93,12 +93,14 @@ class FileDiskTest : public testing::Test {
     return FileDisk::open(folder_, name, {[] {}, [this](const Error&) { ++troubles_; }});
   }
 
+  Folder opened() const { return *Folder::open(folder_); }
+
   // In the place of the disk, so that the test chooses what stands for the manifest.
   std::unique_ptr<FileLog> log_with_manifest(int file) {
-    static LabelFile label({}, Label::of(kNewestFormat, "m0", {}));
+    static LabelFile label(opened(), Label::of(kNewestFormat, "m0", {}));
     disk_.reset();
     const DiskEvents events{[] {}, [this](const Error&) { ++troubles_; }};
-    return std::make_unique<FileLog>(folder_, label, events, Fd(file), [] { return 0; });
+    return std::make_unique<FileLog>(opened(), label, events, Fd(file), [] { return 0; });
   }
 
   Texts reopen() {
@@ -159,7 +161,7 @@ TEST_F(FileDiskTest, TheLogGoesOnAcrossRuns) {
 
 TEST_F(FileDiskTest, ARunKeepsNoMoreOfTheDiskThanItHasWritten) {
   for (const std::string text : {"one", "two", "six"}) {
-    const Path segment = segment_path(folder_, end_);
+    const Path segment = segment_file(opened(), end_).path();
     append(text);
     disk_.reset();
     fs::resize_file(segment, kSegmentBytes);  // As it is if a spare was ready.
@@ -239,7 +241,7 @@ TEST_F(FileDiskTest, RecycledSegmentsShowNoneOfTheirOldRecords) {
     append(record(number));
     ASSERT_TRUE(syncs());
   }
-  ASSERT_TRUE(eventually([&] { return list_numbered(folder_, "log-").size() == 1; }));
+  ASSERT_TRUE(eventually([&] { return list_numbered(opened(), "log-").size() == 1; }));
   const Texts log = reopen();
   EXPECT_EQ(end_, kRecords * kMiB);
   ASSERT_FALSE(log.empty());
@@ -256,9 +258,35 @@ TEST_F(FileDiskTest, ABusyLogSoonWritesToASegmentThatNeedNotGrow) {
   ASSERT_TRUE(append_one(kSegmentBytes / 16));
   ASSERT_TRUE(eventually([&] {
     return append_one(1) &&
-           fs::file_size(segment_path(folder_, list_segments(folder_).back())) == kSegmentBytes;
+           fs::file_size(segment_file(opened(), list_segments(opened()).back()).path()) ==
+               kSegmentBytes;
   }));
   EXPECT_TRUE(reopen() == texts);
+}
+
+TEST_F(FileDiskTest, NothingGoesIntoAFolderThatHasTakenItsName) {
+  const Path under = folder_.string() + ".under";
+  fs::rename(folder_, under);
+  fs::create_directory(folder_);
+  append("one");
+  EXPECT_TRUE(syncs());
+  EXPECT_TRUE(save({"new"}));
+  EXPECT_TRUE(fs::is_empty(folder_));
+
+  fs::remove_all(folder_);
+  fs::rename(under, folder_);
+  EXPECT_THAT(reopen(), ElementsAre("one"));
+  EXPECT_EQ(read_snapshot(), Texts{"new"});
+}
+
+TEST_F(FileDiskTest, TheLogGoesOnInAFolderThatHasBeenDeleted) {
+  append("one");
+  ASSERT_TRUE(syncs());
+  for (std::error_code met_a_new_spare; fs::exists(folder_);) {
+    fs::remove_all(folder_, met_a_new_spare);
+  }
+  append(std::string(kSegmentBytes, 'x'));
+  EXPECT_TRUE(syncs());
 }
 
 TEST_F(FileDiskTest, AFullDiskHoldsWritesUpAndLosesNone) {
@@ -285,7 +313,7 @@ TEST_F(FileDiskTest, ARecordIsNotDurableUntilTheManifestHasIt) {
   ASSERT_TRUE(eventually([&] { return troubles_ > 0; }));
   EXPECT_EQ(log->durable(), 0);
 
-  ASSERT_EQ(dup2(open_for_writing(manifest)->get(), file), file);
+  ASSERT_EQ(dup2(open_for_writing(opened() / kManifestFile)->get(), file), file);
   EXPECT_TRUE(eventually([&] { return log->durable() == 3; }));
 }
 
@@ -298,7 +326,7 @@ TEST_F(FileDiskTest, ASyncOfTheManifestThatFailsIsRepeated) {
 TEST_F(FileDiskTest, ADraftThatWasLeftBehindIsNotUsedAgain) {
   std::ofstream(folder_ / "failed") << "a write to this has failed";
   fs::create_hard_link(folder_ / "failed", folder_ / "small-new");
-  ASSERT_TRUE(replace_file(folder_ / "small", as_bytes("content")));
+  ASSERT_TRUE(replace_file(opened() / "small", as_bytes("content")));
   EXPECT_FALSE(fs::equivalent(folder_ / "small", folder_ / "failed"));
 }
 
@@ -383,7 +411,7 @@ TEST_F(FileDiskTest, AFolderBelongsToOneProcessAndOneMaster) {
 class LabelTest : public FileDiskTest {
  protected:
   uint32_t version() const {
-    return decode<Label>(RecordReader(folder_ / kLabelFile).next(0).value()).value().version;
+    return decode<Label>(RecordReader(opened() / kLabelFile).next(0).value()).value().version;
   }
 
   const std::string in_format_11_{as_text(encode_marked(1, Format::k11))};
@@ -421,7 +449,7 @@ TEST_F(FileDiskTest, AnotherFormatIsRefusedWithBothVersionsAndLeftAsItIs) {
   ASSERT_TRUE(save({"kept"}));
   disk_.reset();
   fs::copy(folder_ / "label", folder_ / "own");
-  ASSERT_TRUE(replace_file(folder_ / "label", encode(uint32_t{99})));
+  ASSERT_TRUE(replace_file(opened() / "label", encode(uint32_t{99})));
 
   EXPECT_THAT(open("m0").error().message,
               testing::ContainsRegex("has format 99, .* only format [0-9]+"));
