@@ -6,9 +6,12 @@
 
 **The cause.** The fix of K15 acts in a task's done callback, which asyncio only queues. The caller wakes for the first task, and finds the others done ahead of their callbacks.
 
-**It is open.** No fix was built. To act at `cancel()` would end the call of a task that catches its cancellation, as under `asyncio.timeout`.
-To have one callback act for all cancelled tasks would pass this test, but not help a caller that something else wakes.
+**The fix.** A task with calls that nothing has awaited gets a `cancel` of its own, which ends them there and then. A `cancel` that was bound before that is caught by the first done callback, which acts for every cancelled task.
 
-**What to do.** Make the call inside its task, or await the tasks with `gather(*tasks, return_exceptions=True)`.
+The same mistake was in plainer use: a task made three puts under `asyncio.timeout` and awaited them in turn. The timeout ended only the first, and the others saved the reused buffers. So a call is now tied to its maker too.
 
-**The test.** `test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused` is expected to fail.
+**What lost.** To pause a call that nobody awaits would cover every case, but paused calls fill the queue's threads, and a later one then hangs. To have the copying thread ask whether the task is cancelled takes the GIL for each piece, and misses a cancellation that is caught.
+
+**The cost.** A task that catches a cancellation finds that its other running calls have ended as by a timeout, unless it gave them to `shield` or `create_task`.
+
+**The tests.** `test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused`, `test_a_timeout_ends_the_calls_that_its_task_has_yet_to_await` and `test_a_shielded_call_outlives_its_makers_cancellation`.

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import signal
+from collections import OrderedDict, deque
 from contextlib import suppress
 
 import numpy as np
@@ -10,7 +11,7 @@ import pytest
 
 import poolkv
 from harness import MIB, PATIENCE, read, wait_until
-from known_bugs import known_bug, promise, throughout
+from known_bugs import known_bug, promise
 
 
 async def awaiting(pending):
@@ -42,7 +43,7 @@ async def before_a_helpers_task_starts(pending):
 
 
 async def before_a_closures_task_starts(pending):
-    calls = {"all": [pending]}
+    calls = OrderedDict(all=deque([pending]))
 
     async def helper():
         await asyncio.gather(*calls["all"])
@@ -160,9 +161,9 @@ def test_a_call_is_cancelled_with_a_task_that_never_awaited_it(cluster, store, k
     assert read(store, key) is None
 
 
-@known_bug(550)
+@pytest.mark.parametrize("is_bound_early", [False, True])
 def test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused(
-    cluster, store, elsewhere, key
+    cluster, store, elsewhere, key, is_bound_early
 ):
     buffers = {f"{key} {number}": bytearray(b"given") for number in range(3)}
 
@@ -176,19 +177,79 @@ def test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused(
                 asyncio.create_task(helper(queue.put(name, buffer, timeout=None)))
                 for name, buffer in buffers.items()
             ]
+            early = [task.cancel for task in tasks]  # As for `call_later`.
             await asyncio.sleep(0.01)
-            for task in tasks:
-                task.cancel()
+            for cancel in early if is_bound_early else [task.cancel for task in tasks]:
+                cancel()
             for task in tasks:
                 with suppress(asyncio.CancelledError):
                     await task
             for buffer in buffers.values():
                 buffer[:] = b"later"
-        with promise():  # Before the loop has another turn.
-            throughout(lambda: b"later" not in [read(elsewhere, name) for name in buffers])
+        # Before the loop has another turn.
+        ended = []
+        wait_until(lambda: ended.extend(queue.drain()) or len(ended) == len(buffers), "all end")
 
     with store.queue() as queue:
         asyncio.run(cancel_and_reuse(queue))
+    assert [read(elsewhere, name) for name in buffers] == [None] * len(buffers)
+
+
+def test_a_timeout_ends_the_calls_that_its_task_has_yet_to_await(cluster, store, key):
+    buffers = {f"{key} {number}": bytearray(b"given") for number in range(3)}
+
+    async def time_out_and_reuse(queue):
+        with cluster.owners[0].paused():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0.01):
+                    calls = [queue.put(*item, timeout=None) for item in buffers.items()]
+                    for call in calls:
+                        await call
+            for buffer in buffers.values():
+                buffer[:] = b"later"
+        await asyncio.gather(*calls, return_exceptions=True)
+
+    with store.queue() as queue:
+        asyncio.run(time_out_and_reuse(queue))
+    assert [read(store, name) for name in buffers] == [None] * len(buffers)
+
+
+def test_a_shielded_call_outlives_its_makers_cancellation(cluster, store, key):
+    async def cancel_at_once(queue):
+        with cluster.owners[0].paused(), suppress(asyncio.CancelledError):
+            pending = queue.put(key, bytearray(b"given"), timeout=None)
+            shielded = asyncio.shield(pending)
+            asyncio.current_task().cancel()
+            await shielded
+        await pending
+
+    with store.queue() as queue:
+        asyncio.run(cancel_at_once(queue))
+    assert read(store, key) == b"given"
+
+
+@known_bug("K15")
+def test_a_call_is_cancelled_with_a_task_that_took_it_from_a_queue(cluster, store, key):
+    async def consumer(calls):
+        call = await calls.get()
+        await asyncio.Event().wait()
+        await call
+
+    async def cancel_and_reuse(queue):
+        buffer, calls = bytearray(b"given"), asyncio.Queue()
+        task = await started(consumer(calls))
+        with cluster.owners[0].paused():
+            calls.put_nowait(pending := queue.put(key, buffer, timeout=None))
+            await asyncio.sleep(0.01)
+            task.cancel()
+            await asyncio.wait([task])
+            buffer[:] = b"later"
+        await asyncio.gather(pending, return_exceptions=True)
+
+    with store.queue() as queue:
+        asyncio.run(cancel_and_reuse(queue))
+    with promise():
+        assert read(store, key) is None
 
 
 def test_a_call_that_another_task_awaits_outlives_a_cancelled_one(cluster, store, key):
