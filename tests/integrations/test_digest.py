@@ -83,6 +83,27 @@ def test_it_covers_buffers_and_weights_that_a_kernel_has_taken():
     assert name(2, 1) != name(1, 1) == name(1, 1) != name(1, 2)
 
 
+def test_a_scale_that_was_written_after_its_kernel_took_a_copy_passes_for_no_loaded_one():
+    def name(loaded, written):
+        model, layer = model_of(1)
+        layer.weight_scale = torch.nn.Parameter(torch.tensor(loaded), requires_grad=False)
+        layer.quant_method.process_weights_after_loading(layer)
+        layer.weight_scale.fill_(written)
+        return digest_model(model)
+
+    assert name(1.0, 2.0) != name(2.0, 2.0) == name(2.0, 2.0)
+
+
+def test_it_covers_the_copies_that_latent_attention_computes_with():
+    """SGLang's direct updates leave them as they were."""
+    model, layer = model_of(1)
+    layer.w_kc = layer.weight.clone()
+    layer.weight.fill_(2)
+    stale = digest_model(model)
+    layer.w_kc = layer.weight.clone()
+    assert digest_model(model) != stale
+
+
 def test_the_positions_of_the_last_step_are_not_among_the_weights():
     model, layer = model_of(1)
     layer.register_buffer("mrope_positions", torch.zeros(3, 8), persistent=False)

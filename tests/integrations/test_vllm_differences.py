@@ -4,6 +4,7 @@ import inspect
 import logging
 import subprocess
 import sys
+from importlib.metadata import EntryPoint, EntryPoints
 
 import pytest
 from test_vllm_connector import CHUNK, TOKENS, model, start  # noqa: F401
@@ -12,6 +13,7 @@ from vllm import ModelRegistry
 from vllm.config import KVEventsConfig
 
 from engines import PATIENT
+from poolkv.integrations import _code
 from poolkv.integrations.vllm.weights import facts
 
 # ruff: noqa: F811
@@ -64,6 +66,13 @@ def test_a_variable_that_only_a_kernel_reads_parts_engines(start, monkeypatch):
     monkeypatch.setenv("MINIMAX_PORT_8000_TCP_ADDR", "a service of Kubernetes")
     assert start(3).run(TOKENS) == ALL
     monkeypatch.setenv("FLA_TRIL_PRECISION", "tf32")
+    assert start(3).run(TOKENS) == 0
+
+
+def test_a_plugin_parts_engines(start, monkeypatch):
+    start(0).run(TOKENS)
+    plugin = EntryPoint("patch", f"{__name__}:compare", "vllm.general_plugins")
+    monkeypatch.setattr(_code, "entry_points", EntryPoints([plugin]).select)
     assert start(3).run(TOKENS) == 0
 
 

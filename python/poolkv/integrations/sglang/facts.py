@@ -9,9 +9,11 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.environ import envs
+from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 from sglang.srt.runtime_context import get_context, is_control_broadcast_local
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._code import digest_code
 from poolkv.integrations._versions import KEY_EPOCH
 
 # A key covers every argument but for these, so that one which a later SGLang adds costs hits until
@@ -101,7 +103,8 @@ def server_facts() -> str:
     # Hardware decides what a dtype such as fp8 means.
     device = torch.accelerator.current_accelerator(check_available=True)
     hardware = device and torch.get_device_module(device).get_device_name()
-    return fingerprint([KEY_EPOCH, sglang.__version__, in_keys, variables, hardware])
+    code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
+    return fingerprint([KEY_EPOCH, sglang.__version__, code, in_keys, variables, hardware])
 
 
 def refuse_unseen_weights() -> None:

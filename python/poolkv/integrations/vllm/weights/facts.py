@@ -13,8 +13,10 @@ import torch
 import transformers
 import vllm
 import vllm.envs
+from vllm.plugins import DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._code import digest_code
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations._versions import KEY_EPOCH
@@ -241,6 +243,7 @@ def worker_facts(worker: Any) -> object:
     return {
         "backends": _in_short(backends),
         "choices": worker.poolkv_choices,
+        "code": digest_code("vllm", DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP),
         "variables": variables,
         "device": device_facts(worker.device),
     }

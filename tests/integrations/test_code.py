@@ -1,0 +1,37 @@
+"""The digest that names an engine's code."""
+
+import subprocess
+import sys
+
+import pytest
+
+_PRINT_DIGEST = """
+import engine
+from importlib.metadata import entry_points
+from poolkv.integrations._code import digest_code
+for plugin in entry_points(group="engine.plugins"):
+    plugin.load()
+print(sorted(digest_code("engine", "engine.plugins").items()))
+"""
+_ENGINE = {"engine/__init__.py": "", "engine/ops/rotate.py": "base = 1", "engine/_C.so": "kernels"}
+_PLUGIN = {
+    "patch.py": "def register(): pass",
+    "patch-1.dist-info/METADATA": "Name: patch",
+    "patch-1.dist-info/entry_points.txt": "[engine.plugins]\npatch = patch:register",
+}
+
+
+def digest_of(folder, files):
+    for name, text in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text)
+    return subprocess.check_output([sys.executable, "-c", _PRINT_DIGEST], cwd=folder)
+
+
+@pytest.mark.parametrize(
+    "change", [{"engine/ops/rotate.py": "base = 2"}, {"engine/_C.so": "others"}, _PLUGIN]
+)
+def test_a_patch_or_a_plugin_changes_it_and_the_place_of_the_install_does_not(tmp_path, change):
+    plain = digest_of(tmp_path / "here", _ENGINE)
+    assert digest_of(tmp_path / "there", _ENGINE | {"engine/ops/rotate.pyc": "1"}) == plain
+    assert digest_of(tmp_path / "patched", _ENGINE | change) != plain
