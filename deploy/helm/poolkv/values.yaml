@@ -36,7 +36,7 @@ masters:
   count: 3  # Each needs a node of its own. docs/operating/sizing.md says how many, and how large.
   storage: 20Gi
   storageClass: ""  # By default, the cluster's.
-  # Enough for 600 hosts at their full rate. Two cores will do for up to 60.
+  # 600 hosts at their full rate need 16 cores. Two will do for up to 60.
   # There is no limit on the CPU, since a throttled master holds up every save.
   resources:
     requests: {cpu: 8, memory: 4Gi}
