@@ -110,6 +110,7 @@ Safeguard named(std::string_view name) {
       {"doubt-forgotten", Safeguard::kDoubtForgotten},
       {"outbid-backups", Safeguard::kOutbidBackups},
       {"doubt-false-root", Safeguard::kDoubtFalseRoot},
+      {"doubt-old-placement", Safeguard::kDoubtOldPlacement},
       {"lend-to-lagging", Safeguard::kLendToLagging},
       {"rest-failed-targets", Safeguard::kRestFailedTargets},
       {"fetch-relayed-rosters", Safeguard::kFetchRelayedRosters},

@@ -54,6 +54,7 @@ enum class Safeguard {
   kSealChanges,        // A change of voters is followed by an entry, and is not over before that.
   kShareCommits,       // A replica without a leader applies a change that another has applied.
   kFenceOldRuns,       // Of two copies of one disk, only the later process is heeded.
+  kDoubtOldPlacement,  // No leader changes its voters by a map that is older than its roster.
   kLendToLagging,      // A leader lends its group to a voter that can bring a member up to date.
   kRestFailedTargets,  // A transfer target that has failed to take over is held down.
   // The roll call.

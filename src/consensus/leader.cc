@@ -246,7 +246,8 @@ void Leader::tick(Time now) {
   if (const std::optional<Transfer> transfer = choose_transfer(at, context_.random)) {
     hand_over(*transfer, now);
   } else if (phase_ == Phase::kServing) {
-    member_changes_.move_toward_placement(now);
+    member_changes_.move_toward_placement(
+        machine_.has_outrun_placement() && enforced(Safeguard::kDoubtOldPlacement), now);
   }
 }
 

@@ -77,6 +77,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
   std::optional<LogIndex> first_unfinished() const override { return real().first_unfinished(); }
   void finish_applying() override { real().finish_applying(); }
   bool is_backed_up() const override { return real().is_backed_up(); }
+  bool has_outrun_placement() const override { return real().has_outrun_placement(); }
   void lead(Term term, Time now) override {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));

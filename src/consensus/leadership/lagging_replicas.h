@@ -3,6 +3,9 @@
 // group be a voter short. It tells every master that it hears from, and the voters pass that on
 // with their promises. The leader then lends the group to one that is in touch with the lagging
 // replica.
+//
+// Likewise only the root's leader can take in a successor, or a former host that is stranded. So
+// those count as lagging in the root, though they are no members.
 #pragma once
 
 #include <map>

@@ -84,11 +84,13 @@ bool is_worse_than_most(const Situation& at) {
   return (at.context.fitness.is_starved() || is_cut_off) && 2 * steady > answering;
 }
 
-// Whether a member other than `but` is among `some`, and not among `others`.
+// Whether a member other than `but` is among `some`, and not among `others`. The root also answers
+// for the disks that it has yet to take in.
 bool has_member_beyond(const Situation& at, const std::vector<MasterId>& some,
                        const std::vector<MasterId>& others, MasterId but) {
   return std::ranges::any_of(some, [&](MasterId master) {
-    return master != but && !contains(others, master) && at.members.role_of(master) != Role::kNone;
+    return master != but && !contains(others, master) &&
+           (at.group == kRootGroup || at.members.role_of(master) != Role::kNone);
   });
 }
 

@@ -41,7 +41,7 @@ std::vector<MasterId> MemberChanges::sound_voters(Time now) const {
   return voters;
 }
 
-void MemberChanges::move_toward_placement(Time now) {
+void MemberChanges::move_toward_placement(bool is_outdated, Time now) {
   const auto placement = context_.placements.find(group_);
   if (state_.is_changing_members() || !context_.placements_are_current ||
       placement == context_.placements.end()) {
@@ -54,8 +54,8 @@ void MemberChanges::move_toward_placement(Time now) {
       keeping_up.push_back(master);
     }
   }
-  if (!context_.hears_root && group_ != kRootGroup) {  // Then only successors may get votes.
-    const std::vector<MasterId>& voters = state_.membership().voters;
+  const std::vector<MasterId>& voters = state_.membership().voters;
+  if (is_outdated) {
     std::erase_if(keeping_up, [&](MasterId master) { return !has_name_of(voters, master); });
   }
   GroupPlacement wanted = placement->second;
@@ -66,7 +66,8 @@ void MemberChanges::move_toward_placement(Time now) {
     }
   }
   auto change = next_change(state_.membership(), wanted, context_.options.self, keeping_up);
-  if (change) {
+  const bool ends_a_vote = change && contains(voters, change->master) && !outgoing_voter(voters);
+  if (change && !(is_outdated && ends_a_vote)) {
     change->change_id = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }

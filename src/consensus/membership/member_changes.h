@@ -17,8 +17,9 @@ class MemberChanges {
   std::vector<MasterId> possible_voters() const;
   std::vector<MasterId> sound_voters(Time now) const;
 
-  // Proposes the next step, if one is safe now.
-  void move_toward_placement(Time now);
+  // Proposes the next step, if one is safe now. By an outdated placement no name gains or loses a
+  // vote, though one may pass to a successor.
+  void move_toward_placement(bool is_outdated, Time now);
   void on_applied();
 
  private:

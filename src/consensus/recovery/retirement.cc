@@ -91,6 +91,9 @@ void Retirement::check_if_stranded(Time now) {
 // Only the root's leader can take it in. That may have a new host, and no reason to dial this one.
 void Retirement::hear_stranded(MasterId from, const Stranded& stranded, Time now) {
   context_.stranded[from] = stranded.is_over ? now : now + kStrandedRememberedFor;
+  if (Replica* root = replicas_.find(kRootGroup); root && !stranded.is_over) {
+    root->on(from, Lagging{}, now);
+  }
   if (!stranded.is_over && !leads_root()) {
     context_.peers.broadcast({kRootGroup, StrandedElsewhere{from}});
   }

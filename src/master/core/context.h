@@ -25,6 +25,7 @@ struct Context {
   Outbox outbox;
   OwnerLinks owners{outbox};
   NodeFormats formats;
+  LogIndex placed_at{};  // The root's version that `groups` has the map of. Zero while one is due.
   size_t terms_led = 0;
   size_t spread_from = 0;  // With fewer owners, one master should lead all shards.
 

@@ -142,6 +142,11 @@ void Shard::follow() {
   call_writer();
 }
 
+// A change of masters is over only once every shard's log has a roster from after it.
+bool Shard::has_outrun_placement() const {
+  return tenure_->roster_version() > context_.placed_at;
+}
+
 std::unique_ptr<consensus::Snapshot> Shard::snapshot() {
   Backlog::Freeze freeze;
   auto snapshot = std::make_unique<consensus::DeferredSnapshot>(freeze);

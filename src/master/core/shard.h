@@ -67,6 +67,7 @@ class Shard : public consensus::StateMachine {
   bool is_backed_up() const override;
   void lead(Term term, Time now) override;
   void follow() override;
+  bool has_outrun_placement() const override;
   std::unique_ptr<consensus::Snapshot> snapshot() override;
   std::unique_ptr<consensus::Restoration> restore() override;
 

@@ -5,6 +5,7 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <cerrno>
@@ -40,6 +41,18 @@ bool bind_source(const Fd& fd, const Address& destination) {
   return bind(fd.get(), source->get(), source->size) == 0;
 }
 
+bool begin_attempt(const Fd& fd, const Address& address) {
+  return bind_source(fd, address) &&
+         (connect(fd.get(), address.get(), address.size) == 0 || errno == EINPROGRESS);
+}
+
+int pending_error(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  return error;
+}
+
 Error connect_error() {
   const bool has_no_way = errno == ENETUNREACH || errno == EHOSTUNREACH;
   Error error = errno_error("cannot connect");
@@ -64,22 +77,32 @@ Result<Fd> listen_on(const Address& address) {
 
 Result<Fd> start_connect(const Address& address) {
   Fd fd = open_socket(address);
-  if (!fd || !bind_source(fd, address) ||
-      (connect(fd.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+  if (!fd || !begin_attempt(fd, address)) {
     return connect_error();
   }
   return fd;
 }
 
 Result<> connect_result(int socket) {
-  int error = 0;
-  socklen_t size = sizeof error;
-  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
-  if (error != 0) {
+  if (const int error = pending_error(socket); error != 0) {
     errno = error;
     return connect_error();
   }
   return {};
+}
+
+bool is_deserted(std::string_view address, Duration patience) {
+  const Result<Address> found = resolve_address(address);
+  if (!found) {
+    return found.error().code != ErrorCode::kRetry;
+  }
+  const Fd socket = open_socket(*found);
+  if (!socket || !begin_attempt(socket, *found)) {
+    return errno == ECONNREFUSED;
+  }
+  pollfd attempt{.fd = socket.get(), .events = POLLOUT};
+  poll(&attempt, 1, static_cast<int>(patience / 1ms));
+  return pending_error(socket.get()) == ECONNREFUSED;
 }
 
 void connect_from(const Address& address) {

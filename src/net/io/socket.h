@@ -1,6 +1,7 @@
 // TCP sockets. All are non-blocking, close on exec, and send small writes without delay.
 #pragma once
 
+#include "base/clock.h"
 #include "base/system.h"
 #include "net/io/address.h"
 
@@ -12,6 +13,9 @@ Result<Fd> listen_on(const Address& address);
 // The socket turns writable once the attempt has ended, and `connect_result` says how.
 Result<Fd> start_connect(const Address& address);
 Result<> connect_result(int socket);
+// Whether the name server or the host says that nothing listens at this "HOST:PORT". Silence says
+// no such thing. It blocks.
+bool is_deserted(std::string_view address, Duration patience);
 
 // Makes this process's connections leave from the host of `address`, so that routes and firewalls
 // know a node by one address in both directions. Call it before any thread starts.

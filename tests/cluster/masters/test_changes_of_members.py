@@ -1,4 +1,7 @@
-"""A change of members leaves no group weaker than it seems, or stuck (bugs 13, 14, 116 and 140)."""
+"""A change of members leaves no group weaker than it seems, or stuck.
+
+Bugs 13, 14, 116, 140, 147 and 151.
+"""
 
 import itertools
 import os
@@ -13,7 +16,6 @@ from roll_calls import assert_none_elects, paused
 
 from harness import PATIENCE, wait_until
 from hosts import master_address
-from known_bugs import known_bug, promise
 from network import between, dropping
 
 SLOW_SYNC = b"""
@@ -219,18 +221,15 @@ def test_a_shard_moves_on_though_its_only_voter_has_missed_the_new_host_of_the_r
     fleet.assert_serves("saved")
 
 
-@known_bug(147, by_a_race=True)  # An election may give the root to a master that reaches it.
 def test_a_successor_is_taken_in_though_it_is_cut_off_from_the_roots_leader(hosts):
     fleet = ChangingFleet(hosts)
     fleet.kill("c")
     with dropping(*between(fleet.listed["a"], master_address(10))):
         fleet.start_on_new_host("c2")
         fleet.announce("c")
-        with promise():
-            wait_until(fleet.nodes["c2"].is_ready, "the successor has caught up", patience=15)
+        wait_until(fleet.nodes["c2"].is_ready, "the successor has caught up", patience=15)
 
 
-@known_bug(151, by_a_race=True)
 def test_shards_serve_though_the_roots_leader_is_cut_off_from_two_former_hosts(hosts):
     fleet = ChangingFleet(hosts, shards=48)
     former = [fleet.listed["b"], fleet.listed["c"]]
@@ -250,5 +249,4 @@ def test_shards_serve_though_the_roots_leader_is_cut_off_from_two_former_hosts(h
             stack.enter_context(cuts("a"))
         time.sleep(8)
         keys = [str(number) for number in range(200)]
-        with promise():
-            assert not any(fleet.writer.put_many(keys, [b"value"] * len(keys), timeout=5))
+        assert not any(fleet.writer.put_many(keys, [b"value"] * len(keys), timeout=5))

@@ -4,25 +4,36 @@ import os
 import signal
 import time
 
+import pytest
+
 from harness import wait_until
-from known_bugs import known_bug, promise
 
 
-@known_bug(543, by_a_race=True)
-def test_the_fleet_resumes_after_a_pause_in_a_held_rollout(start_cluster):
+@pytest.fixture
+def held(start_cluster):
+    """The first master is down, and the last stays at its SIGTERM."""
     fleet = start_cluster(owners=2, pool_mib=16, flags=("--shards=4",))
-    down, other, needed = fleet.masters
+    down, _, needed = fleet.masters
     needed.restart([*needed.argv, "--stay-while-needed"])
     fleet.tool("wait", needed.name)
-    store = fleet.connect(0)
     down.kill()
     os.kill(needed.pid, signal.SIGTERM)
     wait_until(lambda: "staying" in needed.log(), "it stays")
+    return fleet
+
+
+def test_the_fleet_resumes_after_a_pause_in_a_held_rollout(held):
+    _, other, needed = held.masters
+    store = held.connect(0)
 
     with other.paused():
         time.sleep(15)
-    if not needed.is_running():
-        needed.restart()  # As its controller would.
 
-    with promise():
-        wait_until(lambda: not any(store.put_many(["key"], [b"value"])), "a put is saved", 20)
+    wait_until(lambda: not any(store.put_many(["key"], [b"value"])), "a put is saved", 20)
+    assert needed.is_running()
+
+
+def test_it_goes_once_the_fleet_has_stopped_for_a_roll_call_anyway(held):
+    _, other, needed = held.masters
+    other.kill()
+    assert needed.exit_status() == 0

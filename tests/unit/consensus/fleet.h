@@ -50,6 +50,7 @@ class Fleet {
   void start(int master);  // Unless it is up.
   void crash(int master);
   void place(GroupId group, const std::vector<int>& voters);
+  void outdate_placements(bool are_outdated) { history_.has_outrun_placements = are_outdated; }
 
   void cut(int from, int to) { cuts_.emplace(from, to); }
   void isolate(int master);

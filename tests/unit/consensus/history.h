@@ -21,6 +21,7 @@ struct History {
 
   std::map<GroupId, std::vector<Applied>> groups;
   std::string violation;
+  bool has_outrun_placements = false;
 };
 
 class ListMachine final : public StateMachine {
@@ -44,6 +45,7 @@ class ListMachine final : public StateMachine {
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override;
+  bool has_outrun_placement() const override { return history_.has_outrun_placements; }
   std::unique_ptr<Snapshot> snapshot() override;
   std::unique_ptr<Restoration> restore() override;
 

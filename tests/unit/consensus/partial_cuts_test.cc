@@ -220,23 +220,35 @@ TEST_F(PartialCutTest, AFullDiskDoesNotMakeStarvedMastersChangeLeaders) {
   EXPECT_EQ(fleet_->total(&Counters::handovers), handovers);
 }
 
-// Its placement may be one that the root has left behind, with a master that has been removed.
-TEST_F(PartialCutTest, ALeaderThatDoesNotHearTheRootGivesNoMasterAVote) {
-  constexpr int kOutsider = 4;
-  fleet_.emplace(1, 5, 2, 3);
-  fleet_->place(kRootGroup, {0});
-  fleet_->place(kShard, {1, 2, 3});
-  fleet_->set_writing(false);
-  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
-  fleet_->set_writing(true);
-  cut_off(0, {1, 2, 3, kOutsider});
-  fleet_->run(2s);
+// The root has left that behind, so it may name a master that has been removed, or lack a new one.
+TEST_F(PartialCutTest, ALeaderWithAnOutdatedPlacementNeitherGivesNorTakesAVote) {
+  for (const std::vector<int>& placed : {std::vector{1, 2, 4}, std::vector{1}}) {
+    fleet_.emplace(1, 5, 2, 3);
+    fleet_->place(kShard, {1, 2, 3});
+    expect_the_groups_to_return();
+    fleet_->set_writing(true);
+    const std::vector<MasterId> voters = machine(1).node->voters(kShard);
 
-  fleet_->place(kShard, {1, 2, kOutsider});
-  fleet_->run(10s);
-  EXPECT_THAT(machine(1).node->voters(kShard),
-              testing::Not(testing::Contains(fleet_->id_of(kOutsider))));
-  EXPECT_TRUE(commits(1s));
+    fleet_->outdate_placements(true);
+    fleet_->place(kShard, placed);
+    fleet_->run(10s);
+    EXPECT_EQ(machine(1).node->voters(kShard), voters);
+    EXPECT_TRUE(commits(1s));
+    fleet_->outdate_placements(false);
+    expect_the_groups_to_return();
+  }
+}
+
+TEST_F(PartialCutTest, TheRootIsLentToAVoterThatReachesASuccessor) {
+  begin(3);
+  const MasterId predecessor = fleet_->id_of(2);
+  fleet_->crash(2);
+  machine(2).disk = {};
+  cut_off(2, {0});
+  fleet_->start(2);
+  EXPECT_TRUE(fleet_->run_until(
+      [&] { return fleet_->id_of(2) != predecessor && machine(2).node->caught_up(); }));
+  expect_a_stand_in_to_stay();
   expect_the_groups_to_return();
 }
 
@@ -257,6 +269,7 @@ TEST_F(PartialCutTest, SuchALeaderStillPassesAVoteOnToASuccessor) {
   ASSERT_TRUE(fleet_->run_until([&] { return fleet_->id_of(3) != predecessor; }));
   fleet_->run(5s);
   cut_off(0, {1, 2});
+  fleet_->outdate_placements(true);
   fleet_->run(2s);
 
   fleet_->heal();

@@ -40,6 +40,9 @@ class Root : public consensus::StateMachine {
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override { leader_.reset(); }
+  bool has_outrun_placement() const override {
+    return context_.fleet.facts().version > context_.placed_at;
+  }
   std::unique_ptr<consensus::Snapshot> snapshot() override;
   std::unique_ptr<consensus::Restoration> restore() override;
 

@@ -21,6 +21,7 @@ class Tenure {
 
   // For the consensus thread. Returns how many commands it has proposed.
   size_t poll(Time now);
+  LogIndex roster_version() const { return roster_.first; }
 
  private:
   void follow_roster(Time now);
