@@ -258,7 +258,7 @@ Result<> check_is_intended(std::vector<MasterStatus> answers, const Access& acce
   return {};
 }
 
-Result<Survey> ask_every_master(const Access& access, Duration patience) {
+Result<Survey> ask_every_master(const Access& access, Duration patience) try {
   Session session(access);
   std::vector<MasterStatus> answers;
   std::set<LinkId> answered;
@@ -307,6 +307,8 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) {
     checked = check_not_claimed(survey.answers);
   }
   return checked ? Result<Survey>(std::move(survey)) : checked.error();
+} catch (const std::system_error& error) {  // A running master asks too, and must outlast this.
+  return Error{ErrorCode::kSystem, error.what()};
 }
 
 }  // namespace

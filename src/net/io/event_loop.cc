@@ -6,13 +6,14 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
+#include "net/io/from_kernel.h"
 
 namespace poolkv::net {
 namespace {
 
 void control(int epoll, int operation, int fd, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = fd}};
-  POOLKV_CHECK(epoll_ctl(epoll, operation, fd, &event) == 0);
+  from_kernel(epoll_ctl(epoll, operation, fd, &event), "cannot watch a descriptor");
 }
 
 int milliseconds_until(Time deadline) {
@@ -26,8 +27,8 @@ int milliseconds_until(Time deadline) {
 }  // namespace
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  POOLKV_CHECK(epoll_ && wake_);
+    : epoll_(from_kernel(epoll_create1(EPOLL_CLOEXEC), "cannot make an event loop")),
+      wake_(from_kernel(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an event loop")) {
   watch(wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
 }
 

@@ -4,14 +4,15 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "net/io/from_kernel.h"
 
 namespace poolkv::net {
 
 Timer::Timer(EventLoop& loop, EventLoop::Task task)
     : loop_(loop),
       task_(std::move(task)),
-      fd_(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)) {
-  POOLKV_CHECK(fd_);
+      fd_(from_kernel(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC),
+                      "cannot make a timer")) {
   loop_.watch(fd_.get(), EPOLLIN, [this](uint32_t) { ring(); });
 }
 

@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::string_view kHowToGiveUp =
     "To give them up, as when the whole fleet is shut down, send a second signal, the other of "
-    "SIGTERM and SIGINT: `systemctl kill poolkv-owner`, or `kubectl delete pod NAME --now`";
+    "SIGTERM and SIGINT: `systemctl kill --signal=INT poolkv-owner; systemctl kill poolkv-owner`, "
+    "or `kubectl delete pod NAME --now`";
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 """Daemons that can start no thread, or whose log nobody reads."""
 
+import http.client
 import os
 import resource
 import shutil
@@ -86,3 +87,17 @@ def test_daemons_serve_while_their_log_is_stalled(start_cluster):
         put_eventually(cluster.connect(0), "key", b"value")
         said = bytearray()
         wait_until(lambda: said.extend(log.read() or b"") or b"joined" in said, "its lines come")
+
+
+def test_a_master_outlasts_a_want_of_descriptors(start_cluster):
+    (master,) = start_cluster(masters=1, owners=1, replicas=1, flags=("--shards=2",)).masters
+    browser = http.client.HTTPConnection(master.http, timeout=PATIENCE)
+    browser.connect()
+    master.fetch("/healthz")  # So the earlier connection has been accepted too.
+    limits = resource.prlimit(master.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(master.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    browser.request("GET", "/status.json")
+    assert browser.getresponse().status == 503
+    browser.close()
+    resource.prlimit(master.pid, resource.RLIMIT_NOFILE, limits)
+    wait_until(master.is_ready, "it goes on")
