@@ -98,5 +98,11 @@ could be verified in time. But no check at the start protects a view from memory
 ECC does not stop a device's late write, yet trusted views showed its bytes until the scrub came by. An index entry now says whether its value was copied into its room, and a
 client trusts no other view. `test_no_view_of_a_value_that_was_written_in_place_is_trusted` shows it.
 
-Such views cost a checksum on the writer's host, as all do under an owner of 0.2, which does not say. Clients of 0.2 still trust them. An heir checks a kept copy once, and then
-forgets how it was written.
+Such views cost a checksum on the writer's host, as all do under an owner of 0.2, which does not say.
+
+Two gaps were left at first, and the test now has a case for each:
+
+- **An heir forgot how a kept copy was written.** A row's padding may hold anything, and a new layout would cost the pool at a rollback. So its `filler` says it: a
+  copied value has `kNoFiller`, and zero means any device. Values kept from 0.2 have zero, so their views are verified for as long as they stay.
+- **Clients of 0.2 trusted every view.** They read one flag, which now stays false; newer ones read another. So they verify all views, at the cost in the table above.
+  Clients of 0.1 verify no view, with any owner.

@@ -10,5 +10,7 @@
 
 **Test.** `test_a_restart_gives_a_client_no_second_budget`.
 
-**Cost.** A local hit touches one more cache line, which is prefetched; this was not timed. A value that is viewed both before and after a restart counts twice. Slots in place from before a
-restart still count against no budget until their caller ends them.
+**Cost.** A local hit touches one more cache line, which is prefetched; this was not timed. A value that is viewed both before and after a restart counts twice.
+
+**Slots in place** had the same gap: they keep their rooms over a restart, and the heir's budget began at zero. The client now counts them (`client/attach/slot_budget.h`), and
+gives back a room that would exceed it. `test_a_restart_gives_no_second_budget_for_slots` shows it.

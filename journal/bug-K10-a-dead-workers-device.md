@@ -13,4 +13,12 @@ when Linux aborts a drive's command. The keeper holds the table too, so an heir 
 
 **Cost.** Those rooms, and the worker's place among the owner's clients, stay taken for 30 s.
 
-**Still open.** Older clients take no write lease, so that case of the test is expected to fail. A living caller must still end its devices' writes before it commits or aborts.
+A living caller must still end its devices' writes before it commits or aborts.
+
+## Older clients
+
+A client of 0.2 writes in place and takes no write lease. So a newer one promises in its lease table that it does. For a dead worker without that promise, the owner
+takes write leases on all of its reservations, and an heir on those that the table of copies shows. From there the quarantine is the same. The test runs with both
+clients, and with a restart before and after the death.
+
+An older worker that is killed during a `put` now keeps that room for 30 s too. So does one of 0.1, which cannot write in place: an heir could not tell the two apart.

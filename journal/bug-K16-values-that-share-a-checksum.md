@@ -6,8 +6,29 @@
 
 **Cause.** Only CRC32C guards bytes in memory. It is linear, so no seed tells such values of one length apart.
 
-**Fix.** **Open**, and not attempted. It takes another hash in records, in the index and on links, while older clients still compute CRC32C.
+| Option | |
+|---|---|
+| Seed the CRC with the key | The seed adds the same to both values' CRCs. |
+| Leave out a value's last four bytes | Not for a value of many sealed blocks, or with a header. |
+| The disks' XXH3 | Pieces of any size come on several links, and only a CRC's shares add up. Older clients need the CRC32C all the same. |
+| A seal that only the holder knows | Direct reads pass no owner, and each commit would need another pass. |
+| **A second CRC, with IEEE's polynomial, from the writer to every reader** | Together they are a CRC of 64 bits, and no library seals with both. |
 
-**Test.** `test_a_misplaced_value_is_not_taken_for_another` is expected to fail with such values.
+**Fix.** A `Checksum` has both. The kernels fold modulo the product of the two polynomials, which takes the same instructions as before, and take each CRC of only
+the last line. The second is a hint of format 12: where it is absent, only the first is compared. Rows of kept pools and disks have no room for it, so their
+layouts stay, and an heir learns it from the record. Nor has a mailbox, so a worker takes it from the index.
 
-**Cost.** None yet.
+**Tests.** `tests/cluster/integrity/test_misplaced_values.py`. `CheckedCopy.*` compares every kernel with both definitions.
+
+**Cost.** A record has 72 bytes in place of 64, and 4 more in each message. On one core of an EPYC with AVX-512, on a busy machine, the medians of three
+alternate runs' fastest tries, in GB/s:
+
+| | 4 KiB | 256 KiB | 2 MiB | 256 MiB |
+|---|---|---|---|---|
+| The checksum alone, before and after | 55, 42 | 60, 50 | 59, 48 | 27, 20 |
+| With a copy | 36, 28 | 42, 42 | 44, 43 | 14, 14 |
+
+With only AVX2, the checksum alone no longer uses the CRC32 instruction beside the folds. Without VPCLMULQDQ it takes two passes. Neither was timed.
+
+**Still open** for what older releases write or read, and until an upgrade is finished: those know only the CRC32C.
+`test_nor_is_it_taken_for_one_that_an_older_client_wrote` is expected to fail.

@@ -9,8 +9,8 @@ constexpr size_t kEndedInARow = 8;
 
 }  // namespace
 
-uint32_t KeyLedger::checksum(const Digest& key, WriteId value) {
-  return static_cast<uint32_t>(scramble(key.low + scramble(value.sequence) + raw(value.writer)));
+Checksum KeyLedger::checksum(const Digest& key, WriteId value) {
+  return {static_cast<uint32_t>(scramble(key.low + scramble(value.sequence) + raw(value.writer)))};
 }
 
 KeyLedger::Entry KeyLedger::entry(uint64_t key) const {

@@ -33,7 +33,7 @@ class KeyLedger {
 
   Digest digest(uint64_t key) const { return digests_[key - first_]; }
   // A value's checksum ties it to its key and its put, so that any answer can be checked.
-  static uint32_t checksum(const Digest& key, WriteId value);
+  static Checksum checksum(const Digest& key, WriteId value);
 
   uint64_t first() const { return first_; }
   uint64_t end() const { return first_ + entries_.size(); }

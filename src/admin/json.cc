@@ -198,7 +198,7 @@ std::string to_json(const EventOrGap& item) {
   if (event.value.id != WriteId{}) {
     json["digest"] = to_hex(event.value.key);
     json["size"] = event.value.size;
-    json["checksum"] = event.value.checksum;
+    json["checksum"] = event.value.checksum.castagnoli;
     json["value"] =
         std::to_string(raw(event.value.id.writer)) + "." + std::to_string(event.value.id.sequence);
   }

@@ -1,4 +1,4 @@
-// Copies that give the CRC32C of what they have copied: in one pass with a kernel, or else in
+// Copies that give the checksum of what they have copied: in one pass with a kernel, or else in
 // several.
 #pragma once
 
@@ -11,7 +11,7 @@
 namespace poolkv {
 
 // The checksum is of the bytes that were stored, whoever else writes to either place meanwhile.
-inline uint32_t copy_into_pool(ByteSpan from, std::byte* to, uint32_t so_far = 0,
+inline Checksum copy_into_pool(ByteSpan from, std::byte* to, Checksum so_far = {},
                                const ChecksumKernel* kernel = best_checksum_kernel()) {
   if (kernel != nullptr && from.size() >= kLeastUncachedBytes) {
     return kernel->copy(from, to, so_far);
@@ -21,19 +21,19 @@ inline uint32_t copy_into_pool(ByteSpan from, std::byte* to, uint32_t so_far = 0
     const ByteSpan step(stack.data(), std::min(from.size() - offset, stack.size()));
     copy_bytes(from.subspan(offset, step.size()), stack.data());
     copy_uncached(step, to + offset);
-    so_far = crc32c(step, so_far);  // While those stores drain.
+    so_far = so_far.extended_by(step);  // While those stores drain.
   }
   return so_far;
 }
 
 // The checksum shows any damage that the copy has taken along.
-inline uint32_t copy_out_of_pool(ByteSpan from, std::byte* to,
+inline Checksum copy_out_of_pool(ByteSpan from, std::byte* to,
                                  const ChecksumKernel* kernel = best_checksum_kernel()) {
   if (kernel != nullptr && from.size() >= kLeastUncachedBytes) {
-    return kernel->copy(from, to, 0);
+    return kernel->copy(from, to, {});
   }
   copy_uncached(from, to);
-  return crc32c(from);  // The target is in no cache.
+  return Checksum::of(from);  // The target is in no cache.
 }
 
 }  // namespace poolkv

@@ -5,13 +5,14 @@
 
 namespace poolkv {
 
-uint32_t crc32c(ByteSpan bytes, uint32_t so_far) {
-  const ChecksumKernel* kernel = bytes.size() >= kKiB ? best_checksum_kernel() : nullptr;
-  return kernel != nullptr ? kernel->checksum(bytes, so_far) : portable_crc32c(bytes, so_far);
+Checksum Checksum::extended_by(ByteSpan bytes) const {
+  const ChecksumKernel* kernel = bytes.size() >= 4 * kKiB ? best_checksum_kernel() : nullptr;
+  return kernel != nullptr ? kernel->checksum(bytes, *this) : portable_checksum(bytes, *this);
 }
 
-uint32_t crc32c_share(uint32_t of_part, uint64_t bytes_after) {
-  return castagnoli::shift(of_part, 8 * bytes_after);
+Checksum Checksum::share(uint64_t bytes_after) const {
+  return {crc::Castagnoli::shift(castagnoli, 8 * bytes_after),
+          crc::Ieee::shift(*ieee, 8 * bytes_after)};
 }
 
 }  // namespace poolkv

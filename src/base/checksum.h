@@ -1,14 +1,42 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/format.h"
 
 namespace poolkv {
 
-// CRC32C. Pass the result for the bytes so far to continue with the next ones.
+// For poolkv's own messages and files. Pass the result for the bytes so far to continue.
 uint32_t crc32c(ByteSpan bytes, uint32_t so_far = 0);
 
-// What a part adds to the CRC32C of a whole in which `bytes_after` more follow it. The whole's is
-// the XOR of its parts' shares, so they can be checked in any order, on any thread.
-uint32_t crc32c_share(uint32_t of_part, uint64_t bytes_after);
+// Of a value. One CRC would not do: all values that end in their own have the same, whatever its
+// seed. See journal/bug-K16-values-that-share-a-checksum.md.
+struct Checksum {
+  uint32_t castagnoli = 0;
+  HintSince<Format::k12, uint32_t> ieee;  // Zero if an older format has left it out.
+
+  static Checksum of(ByteSpan bytes) { return Checksum().extended_by(bytes); }
+  Checksum extended_by(ByteSpan bytes) const;
+
+  // What a part adds to the checksum of a whole in which `bytes_after` more follow it. The whole's
+  // is the XOR of its parts' shares, so they can be checked in any order, on any thread.
+  Checksum share(uint64_t bytes_after) const;
+  Checksum operator^(const Checksum& other) const {
+    return {castagnoli ^ other.castagnoli, *ieee ^ *other.ieee};
+  }
+  Checksum& operator^=(const Checksum& other) { return *this = *this ^ other; }
+
+  // Whether the bytes that this was taken of are the value's.
+  bool matches(const Checksum& of_value) const {
+    return castagnoli == of_value.castagnoli && (ieee == of_value.ieee || *of_value.ieee == 0);
+  }
+  // Takes what it lacks from another account of the same value.
+  void complete_from(const Checksum& other) {
+    if (other.matches(*this)) {
+      *this = other;
+    }
+  }
+
+  bool operator==(const Checksum&) const = default;
+};
 
 }  // namespace poolkv

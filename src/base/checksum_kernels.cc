@@ -28,8 +28,8 @@ constexpr size_t kPrefetchBytes = 4 * kKiB;  // The processor's own stops at the
 // The constants for the first and the second half of 16 bytes.
 struct FoldFactors {
   explicit consteval FoldFactors(size_t distance)
-      : first(castagnoli::shift(castagnoli::kOne, 8 * distance + 31)),
-        second(castagnoli::shift(castagnoli::kOne, 8 * distance - 33)) {}
+      : first(static_cast<int64_t>(crc::Both::shift(crc::Both::kOne, 8 * distance + 63))),
+        second(static_cast<int64_t>(crc::Both::shift(crc::Both::kOne, 8 * distance - 1))) {}
 
   int64_t first;
   int64_t second;
@@ -46,7 +46,7 @@ struct Avx512Line {
   [[gnu::target("avx512f")]] void store_uncached(std::byte* to) const {
     _mm512_stream_si512(reinterpret_cast<__m512i*>(to), bytes);
   }
-  [[gnu::target("avx512f")]] void add_state(uint32_t state) { bytes ^= __m512i{state}; }
+  [[gnu::target("avx512f")]] void add_state(int64_t state) { bytes ^= __m512i{state}; }
   [[gnu::target("avx512f,vpclmulqdq")]] void fold_onto(const Avx512Line& next, FoldFactors by) {
     const __m512i factors = _mm512_set4_epi64(by.second, by.first, by.second, by.first);
     bytes = _mm512_clmulepi64_epi128(bytes, factors, 0x00) ^
@@ -66,7 +66,7 @@ struct Avx2Line {
     _mm256_stream_si256(reinterpret_cast<__m256i*>(to), low);
     _mm256_stream_si256(reinterpret_cast<__m256i*>(to) + 1, high);
   }
-  [[gnu::target("avx2")]] void add_state(uint32_t state) { low ^= __m256i{state}; }
+  [[gnu::target("avx2")]] void add_state(int64_t state) { low ^= __m256i{state}; }
   [[gnu::target("avx2,vpclmulqdq")]] void fold_onto(const Avx2Line& next, FoldFactors by) {
     const __m256i factors{by.first, by.second, by.first, by.second};
     low = _mm256_clmulepi64_epi128(low, factors, 0x00) ^
@@ -79,21 +79,11 @@ struct Avx2Line {
   __m256i high;
 };
 
-[[gnu::target("sse4.2")]] uint32_t state_after_line(uint64_t state, const void* line) {
-#pragma GCC unroll 8
-  for (size_t offset = 0; offset < kLineBytes; offset += sizeof(uint64_t)) {
-    uint64_t word = 0;
-    std::memcpy(&word, static_cast<const std::byte*>(line) + offset, sizeof word);
-    state = _mm_crc32_u64(state, word);
-  }
-  return static_cast<uint32_t>(state);
-}
-
-// Takes all the whole strides off the front of `bytes`. A stride is kSums steps, and
-// `load_step(at, state, line)` makes one line of a step and of the checksum's state before it.
-template <class Line, size_t kStep, class LoadStep>
-uint32_t fold_strides(ByteSpan& bytes, uint32_t so_far, LoadStep load_step) {
-  constexpr size_t kStride = kSums * kStep;
+// Takes all the whole strides off the front of `bytes`. A stride is kSums lines, and
+// `load(at, line)` gets one.
+template <class Line, class Load>
+Checksum fold_strides(ByteSpan& bytes, Checksum so_far, Load load) {
+  constexpr size_t kStride = kSums * kLineBytes;
   if (bytes.size() < kStride) {
     return so_far;
   }
@@ -102,62 +92,56 @@ uint32_t fold_strides(ByteSpan& bytes, uint32_t so_far, LoadStep load_step) {
   std::array<Line, kSums> sums{};
 #pragma GCC unroll 4
   for (size_t i = 0; i < kSums; ++i) {
-    load_step(at + i * kStep, i == 0 ? ~so_far : 0, sums[i]);
+    load(at + i * kLineBytes, sums[i]);
   }
+  sums[0].add_state(static_cast<int64_t>(crc::joint_state(~so_far.castagnoli, ~*so_far.ieee)));
   while ((at += kStride) != bytes.data()) {
-#pragma GCC unroll 8
-    for (size_t offset = 0; offset < kStride; offset += kLineBytes) {
-      __builtin_prefetch(at + kPrefetchBytes + offset);
-    }
 #pragma GCC unroll 4
     for (size_t i = 0; i < kSums; ++i) {
+      __builtin_prefetch(at + kPrefetchBytes + i * kLineBytes);
       Line line{};
-      load_step(at + i * kStep, 0, line);
+      load(at + i * kLineBytes, line);
       sums[i].fold_onto(line, FoldFactors(kStride));
     }
   }
   Line total = sums[0];
 #pragma GCC unroll 4
   for (size_t i = 1; i < kSums; ++i) {
-    total.fold_onto(sums[i], FoldFactors(kStep));
+    total.fold_onto(sums[i], FoldFactors(kLineBytes));
   }
-  return ~state_after_line(0, &total);
+  const Checksum zero_states{UINT32_MAX, UINT32_MAX};
+  return portable_checksum(std::as_bytes(std::span(&total, 1)), zero_states);
 }
 
-// Every other line goes to the CRC32 instruction, which runs beside the multiplications.
 template <class Line>
-uint32_t checksum_pass(ByteSpan bytes, uint32_t so_far) {
-  const auto load_step = [](const std::byte* at, uint32_t state, Line& line) {
-    line.load(at + kLineBytes);
-    line.add_state(state_after_line(state, at));
-  };
-  so_far = fold_strides<Line, 2 * kLineBytes>(bytes, so_far, load_step);
-  return portable_crc32c(bytes, so_far);
+Checksum checksum_pass(ByteSpan bytes, Checksum so_far) {
+  so_far =
+      fold_strides<Line>(bytes, so_far, [](const std::byte* at, Line& line) { line.load(at); });
+  return portable_checksum(bytes, so_far);
 }
 
 // For less than a stride.
-uint32_t copy_through_stack(ByteSpan from, std::byte* to, uint32_t so_far) {
+Checksum copy_through_stack(ByteSpan from, std::byte* to, Checksum so_far) {
   std::array<std::byte, kSums * kLineBytes> stack;
   const ByteSpan loaded(stack.data(), from.size());
   copy_bytes(from, stack.data());
   asm("" : "+m"(stack));  // Or the compiler may read `from` again.
   copy_bytes(loaded, to);
-  return portable_crc32c(loaded, so_far);
+  return portable_checksum(loaded, so_far);
 }
 
 template <class Line>
-uint32_t copy_pass(ByteSpan from, std::byte* to, uint32_t so_far) {
+Checksum copy_pass(ByteSpan from, std::byte* to, Checksum so_far) {
   const size_t unaligned = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kLineBytes);
   so_far = copy_through_stack(from.first(unaligned), to, so_far);
   from = from.subspan(unaligned);
   to += unaligned;
-  const auto load_step = [&to](const std::byte* at, uint32_t state, Line& line) {
+  const auto load = [&to](const std::byte* at, Line& line) {
     line.load(at);
     line.store_uncached(to);
-    line.add_state(state);
     to += kLineBytes;
   };
-  so_far = fold_strides<Line, kLineBytes>(from, so_far, load_step);
+  so_far = fold_strides<Line>(from, so_far, load);
   _mm_sfence();  // No lock orders those stores, and the target may be handed over next.
   return copy_through_stack(from, to, so_far);
 }
@@ -165,20 +149,19 @@ uint32_t copy_pass(ByteSpan from, std::byte* to, uint32_t so_far) {
 // Each compiles a pass, with all that it calls, for one kind of processor.
 
 template <auto pass, class... Arguments>
-[[gnu::flatten, gnu::target("avx512f,vpclmulqdq")]] uint32_t with_avx512(Arguments... arguments) {
+[[gnu::flatten, gnu::target("avx512f,vpclmulqdq")]] Checksum with_avx512(Arguments... arguments) {
   return pass(arguments...);
 }
 
 template <auto pass, class... Arguments>
-[[gnu::flatten, gnu::target("avx2,vpclmulqdq")]] uint32_t with_avx2(Arguments... arguments) {
+[[gnu::flatten, gnu::target("avx2,vpclmulqdq")]] Checksum with_avx2(Arguments... arguments) {
   return pass(arguments...);
 }
 
 constexpr ChecksumKernel kKernels[] = {
     {"avx512",
      [] { return __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq"); },
-     portable_crc32c,  // With these instructions, ISA-L folds too.
-     with_avx512<copy_pass<Avx512Line>>},
+     with_avx512<checksum_pass<Avx512Line>>, with_avx512<copy_pass<Avx512Line>>},
     {"avx2", [] { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("vpclmulqdq"); },
      with_avx2<checksum_pass<Avx2Line>>, with_avx2<copy_pass<Avx2Line>>},
 };
@@ -215,7 +198,7 @@ const ChecksumKernel* best_checksum_kernel() {
   return nullptr;
 }
 
-uint32_t portable_crc32c(ByteSpan bytes, uint32_t so_far) {
+uint32_t crc32c(ByteSpan bytes, uint32_t so_far) {
   uint32_t state = ~so_far;
   while (!bytes.empty()) {
     // ISA-L takes an int for the length, and a mutable pointer that it only reads.
@@ -226,6 +209,17 @@ uint32_t portable_crc32c(ByteSpan bytes, uint32_t so_far) {
     bytes = bytes.subspan(step);
   }
   return ~state;
+}
+
+Checksum portable_checksum(ByteSpan bytes, Checksum so_far) {
+  constexpr size_t kStepBytes = 16 * kKiB;  // The second CRC finds them in the nearest cache.
+  for (size_t offset = 0; offset < bytes.size(); offset += kStepBytes) {
+    const ByteSpan step = bytes.subspan(offset, std::min(bytes.size() - offset, kStepBytes));
+    const auto* data = reinterpret_cast<const unsigned char*>(step.data());
+    so_far.ieee = crc32_gzip_refl(*so_far.ieee, data, step.size());
+    so_far.castagnoli = crc32c(step, so_far.castagnoli);  // Last, since it tidies up.
+  }
+  return so_far;
 }
 
 }  // namespace poolkv

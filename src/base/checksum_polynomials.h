@@ -1,41 +1,77 @@
-// Polynomials modulo Castagnoli's, with x^0 in the top bit, as in the state of a CRC32C. One more
-// bit of input multiplies that state by x.
+// Polynomials with x^0 in the top bit, as in the state of a CRC. One more bit of input multiplies
+// that state by x.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
 
-namespace poolkv::castagnoli {
+namespace poolkv::crc {
 
-inline constexpr uint32_t kOne = 1U << 31;
-
-constexpr uint32_t multiply(uint32_t left, uint32_t right) {
-  uint32_t product = 0;
-  for (uint32_t bit = kOne; bit != 0; bit >>= 1) {
-    product ^= (left & bit) != 0 ? right : 0;
-    right = (right >> 1) ^ ((right & 1) != 0 ? 0x82f63b78 : 0);
+// A modulus is written without its highest term, which lies just beyond the word.
+template <class Word>
+constexpr Word multiply(Word left, Word right, Word modulus) {
+  Word product = 0;
+  for (; left != 0; left <<= 1) {
+    product ^= right & -(left >> (8 * sizeof(Word) - 1));
+    right = (right >> 1) ^ (modulus & -(right & 1));
   }
   return product;
 }
 
-// Element i is x^(2^i).
-inline constexpr auto kSquares = [] {
-  std::array<uint32_t, 64> squares{kOne >> 1};
-  for (size_t i = 1; i < squares.size(); ++i) {
-    squares[i] = multiply(squares[i - 1], squares[i - 1]);
-  }
-  return squares;
-}();
+template <class Word, Word kLowerTerms>
+struct Modulo {
+  static constexpr Word kModulus = kLowerTerms;
+  static constexpr Word kOne = Word{1} << (8 * sizeof(Word) - 1);
 
-// Multiplies by x^bits.
-constexpr uint32_t shift(uint32_t polynomial, uint64_t bits) {
-  for (size_t i = 0; bits != 0; ++i, bits >>= 1) {
-    if ((bits & 1) != 0) {
-      polynomial = multiply(polynomial, kSquares[i]);
+  // Element i is x^(2^i).
+  static constexpr auto kSquares = [] {
+    std::array<Word, 64> squares{kOne >> 1};
+    for (size_t i = 1; i < squares.size(); ++i) {
+      squares[i] = multiply(squares[i - 1], squares[i - 1], kModulus);
     }
+    return squares;
+  }();
+
+  // Multiplies by x^bits.
+  static constexpr Word shift(Word polynomial, uint64_t bits) {
+    for (size_t i = 0; bits != 0; ++i, bits >>= 1) {
+      if ((bits & 1) != 0) {
+        polynomial = multiply(polynomial, kSquares[i], kModulus);
+      }
+    }
+    return polynomial;
   }
-  return polynomial;
+};
+
+using Castagnoli = Modulo<uint32_t, 0x82f63b78>;
+using Ieee = Modulo<uint32_t, 0xedb88320>;
+
+// The same polynomial in a longer word. Without the shift, it would be multiplied by x^32.
+constexpr uint64_t widen(uint32_t polynomial) {
+  return uint64_t{polynomial} << 32;
 }
 
-}  // namespace poolkv::castagnoli
+// Their product. What is equal modulo that is equal modulo each, so one pass can serve both.
+using Both =
+    Modulo<uint64_t, (Castagnoli::kModulus ^ Ieee::kModulus) ^
+                         multiply<uint64_t>(widen(Castagnoli::kModulus), widen(Ieee::kModulus), 0)>;
+
+// Castagnoli's to the power of 2^32 - 1. That is 0 modulo itself, and 1 modulo IEEE's, which is
+// irreducible.
+inline constexpr uint64_t kOnlyIeee = [] {
+  uint64_t square = widen(Castagnoli::kModulus) | Both::kOne >> 32;
+  uint64_t power = Both::kOne;
+  for (int bit = 0; bit < 32; ++bit) {
+    power = multiply(power, square, Both::kModulus);
+    square = multiply(square, square, Both::kModulus);
+  }
+  return power;
+}();
+
+// Added to the next 8 bytes of input, this does for each CRC what its state would, added to 4.
+constexpr uint64_t joint_state(uint32_t castagnoli, uint32_t ieee) {
+  return castagnoli ^ multiply<uint64_t>(castagnoli ^ ieee, kOnlyIeee, Both::kModulus);
+}
+
+}  // namespace poolkv::crc

@@ -18,10 +18,10 @@ namespace poolkv::pool {
 // It grows only at its end. An owner that does not know of a field leaves it zero, so zero must be
 // safe.
 struct Annex {
-  FormatRange formats;                      // Of protocol/worker.h.
-  std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
-  std::atomic<uint64_t> fences = 0;         // Of any owner, that this one has heard of.
-  std::atomic<Duration> save_wait{};        // For which a save would stand in line now.
+  FormatRange formats;  // Of protocol/worker.h.
+  bool unused = false;  // With it, clients of 0.2 would trust even what was written in place.
+  std::atomic<uint64_t> fences = 0;   // Of any owner, that this one has heard of.
+  std::atomic<Duration> save_wait{};  // For which a save would stand in line now.
   // By the id that a worker was told: the index may still show values that a clear has ended. A
   // name can come back under any id, so this is set for all but the default one.
   std::array<std::atomic<bool>, protocol::kMaxNamespaces> hits_suspended{};
@@ -29,6 +29,7 @@ struct Annex {
   alignas(64) std::array<std::atomic<uint16_t>, protocol::kMaxNamespaces> own_save_waits{};
   // A bit for each id that such values were saved under.
   std::array<std::atomic<uint64_t>, protocol::kMaxNamespaces / 64> cleared_ids{};
+  std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
 
   void show_cleared(const ClearedIds& ids) {
     for (size_t word = 0; word < cleared_ids.size(); ++word) {

@@ -23,7 +23,7 @@ namespace poolkv::pool {
 // Covers the Handshake and everything in shared memory. It is frozen: new fields go in annex.h.
 inline constexpr uint32_t kLayoutVersion = 9;
 
-inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
+inline constexpr size_t kMaxMessageBytes = 36 * kKiB;
 
 struct Handshake {
   uint32_t layout_version = kLayoutVersion;  // Comes first in every version.

@@ -16,6 +16,7 @@ uint32_t head_count(uint32_t slots) {
 }  // namespace
 
 uint64_t Index::bytes_for(uint32_t slots) {
+  static_assert(sizeof(Entry) == 64, "the layout is frozen");
   return kShards * sizeof(ServingLease) + slots * sizeof(Entry) + head_count(slots) * sizeof(Link);
 }
 
@@ -55,13 +56,25 @@ void Index::publish(const IndexEntry& published) {
   entry.offset = published.extent.offset;
   entry.size = published.extent.size;
   entry.epoch = published.epoch;
-  entry.checksum = published.checksum;
+  entry.castagnoli_crc = published.checksum.castagnoli;
+  entry.ieee_crc = *published.checksum.ieee;
   entry.has_space = published.space.has_value();
   entry.space = published.space.value_or(protocol::kDefaultNamespace);
   entry.was_copied = !published.was_in_place;
   entry.next = head.load();
   ++entry.version;
   head = raw(published.slot) + 1;
+}
+
+void Index::set_ieee_crc(SlotId slot, uint32_t crc) {
+  POOLKV_CHECK(raw(slot) < slots_);
+  if (ieee_crc(slot) != crc) {  // A store would take the line from every reader's cache.
+    entries_[raw(slot)].ieee_crc = crc;
+  }
+}
+
+uint32_t Index::ieee_crc(SlotId slot) const {
+  return entries_[raw(slot)].ieee_crc;
 }
 
 void Index::unpublish(const Digest& key) {

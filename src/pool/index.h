@@ -28,6 +28,9 @@ class Index {
 
   void publish(const IndexEntry& entry);
   void unpublish(const Digest& key);
+  // For a slot that is leased by a reply, and so may not be published.
+  void set_ieee_crc(SlotId slot, uint32_t crc);
+  uint32_t ieee_crc(SlotId slot) const;
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline);
 
   // Spares hits on the first `slots` their page faults.
@@ -80,11 +83,12 @@ struct alignas(64) Index::Entry {
   std::atomic<uint64_t> offset;
   std::atomic<uint32_t> size;
   std::atomic<Epoch> epoch;
-  std::atomic<uint32_t> checksum;
+  std::atomic<uint32_t> castagnoli_crc;
   Link next;
   std::atomic<bool> has_space;  // Not with an owner before release 0.3.
   std::atomic<protocol::NamespaceId> space;
-  std::atomic<bool> was_copied;  // Likewise.
+  std::atomic<bool> was_copied;    // Likewise.
+  std::atomic<uint32_t> ieee_crc;  // Likewise.
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
 };
@@ -104,7 +108,7 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
                         SlotId{link - 1},
                         {entry.offset, entry.size},
                         entry.epoch,
-                        entry.checksum,
+                        {entry.castagnoli_crc, entry.ieee_crc.load()},
                         entry.has_space ? std::optional(entry.space.load()) : std::nullopt,
                         !entry.was_copied},
                        version};

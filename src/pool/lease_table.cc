@@ -7,7 +7,8 @@
 
 namespace poolkv::pool {
 uint64_t LeaseTable::bytes_for(uint32_t slots) {
-  static_assert(offsetof(Header, writes_end) % alignof(Header) != 0, "it must lie in old padding");
+  static_assert(offsetof(Header, takes_write_leases) % alignof(Header) > sizeof(Header::writes_end),
+                "both must lie in old padding");
   return sizeof(Header) + (slots + 1) * sizeof(uint64_t);
 }
 
@@ -42,7 +43,17 @@ void LeaseTable::close_write(SlotId slot) {
   counts_[raw(slot)] &= ~kWrite;
 }
 
-bool LeaseTable::keep_only_writes() {
+void LeaseTable::promise_write_leases() {
+  header_->takes_write_leases = 1;
+}
+
+bool LeaseTable::keep_only_writes(std::span<const SlotId> reserved) {
+  // Such a client does not close while it has a slot in place.
+  if (header_->takes_write_leases == 0 && header_->presence == Presence::kArrived) {
+    for (const SlotId slot : reserved) {
+      open_write(slot);
+    }
+  }
   const uint32_t end = std::min(header_->writes_end.load(), slots_);
   if (has_departed() || !is_intact() ||
       std::none_of(counts_, counts_ + end, [](uint64_t word) { return (word & kWrite) != 0; })) {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -36,8 +37,11 @@ class LeaseTable {
   // give to a device. Owners before release 0.3 take it for views.
   void open_write(SlotId slot);
   void close_write(SlotId slot);
-  // For a worker that has died: ends all its other leases. False if it had no write lease.
-  bool keep_only_writes();
+  // Before it arrives. Clients before release 0.3 write in place without such a lease.
+  void promise_write_leases();
+  // For a worker that has died: ends all its other leases. False if it had no write lease. One that
+  // has promised none gets them on all that it had `reserved`.
+  bool keep_only_writes(std::span<const SlotId> reserved);
 
   // The hits that the owner has not collected in time are overwritten.
   void record_hit(SlotId slot);
@@ -92,6 +96,7 @@ struct alignas(64) LeaseTable::Header {
   std::array<std::atomic<uint32_t>, kHitsKept> hits;  // A ring of slots plus one.
   ReadHistograms reads;
   std::atomic<uint32_t> writes_end;  // Every slot that has had a write lease is below it.
+  std::atomic<uint8_t> takes_write_leases;
 };
 
 inline void LeaseTable::claim(SlotId slot) {

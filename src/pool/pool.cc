@@ -113,8 +113,9 @@ void Pool::set_serving_lease(GroupId shard, Epoch epoch, Time deadline) {
   index_.set_serving_lease(shard, epoch, deadline);
 }
 
-void Pool::lend(WorkerId worker, SlotId slot) {
+void Pool::lend(WorkerId worker, SlotId slot, Checksum checksum) {
   note_used(slot);
+  index_.set_ieee_crc(slot, *checksum.ieee);
   const std::lock_guard lock(workers_mutex_);
   const auto borrower = std::ranges::find(workers_, worker, &Worker::id);
   if (borrower != workers_.end()) {

@@ -46,7 +46,7 @@ class Pool final : public SharedIndexWriter {
     annex().set_own_save_wait(id, wait);
   }
   void show_cleared(const ClearedIds& ids) override { annex().show_cleared(ids); }
-  void lend(WorkerId worker, SlotId slot) override;
+  void lend(WorkerId worker, SlotId slot, Checksum checksum) override;
   bool is_leased(SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;
 

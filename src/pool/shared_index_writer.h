@@ -44,7 +44,7 @@ struct IndexEntry {
   SlotId slot{};
   Extent extent;
   Epoch epoch{};  // Workers use the entry only while this is its shard's epoch.
-  uint32_t checksum = 0;
+  Checksum checksum;
   std::optional<protocol::NamespaceId> space;  // The id that it was saved under.
   bool was_in_place = false;                   // So a worker's device may have its address.
 };
@@ -70,7 +70,7 @@ class SharedIndexWriter {
   virtual void show_cleared(const ClearedIds& ids) = 0;
 
   // Takes a read lease in a worker's name. The worker releases it like any other.
-  virtual void lend(WorkerId worker, SlotId slot) = 0;
+  virtual void lend(WorkerId worker, SlotId slot, Checksum checksum) = 0;
   virtual bool is_leased(SlotId slot) const = 0;
 
   // Appends the slots that had local hits since the last call. A hint: workers write these.

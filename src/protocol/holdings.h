@@ -23,7 +23,7 @@ constexpr uint64_t fingerprint_of(const Record& record) {
   const Holders& holders = record.holders;
   uint64_t hash = scramble(key.high ^ id.sequence);
   hash = scramble(hash ^ key.low ^ (record.pinned ? 1 : 0));
-  hash = scramble(hash ^ pair(id.writer, checksum));
+  hash = scramble(hash ^ pair(id.writer, checksum.castagnoli));
   hash = scramble(hash ^ pair(holders[0], raw(holders[1])));
   return scramble(hash ^ pair(holders[2], raw(holders[3])));
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "base/format.h"
 #include "base/sabotage.h"
@@ -39,7 +40,7 @@ struct ReplyPosition {
 struct LentPiece {
   uint16_t position = 0;  // Of its key in the read.
   uint32_t value_size = 0;
-  uint32_t value_checksum = 0;
+  Checksum value_checksum;
   uint32_t offset = 0;
   uint32_t size = 0;
 };

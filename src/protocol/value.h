@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "base/checksum.h"
 #include "base/digest.h"
 #include "base/ids.h"
 #include "protocol/namespaces.h"
@@ -37,7 +38,7 @@ struct Value {
   Digest key;
   WriteId id;
   uint32_t size = 0;
-  uint32_t checksum = 0;
+  Checksum checksum;
 
   bool operator==(const Value&) const = default;
 };
@@ -51,7 +52,7 @@ struct Record {
   LastUse last_use{};  // Of the key's previous value, if that was evicted not long before.
 };
 
-static_assert(sizeof(Record) == 64, "it is one cache line, and most of a master's memory");
+static_assert(sizeof(Record) == 72, "it is most of a master's memory");
 
 // Two of a value's holders, for readers that take turns. A long restore draws on all the holders,
 // but blocks that were saved together share a link.

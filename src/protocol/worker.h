@@ -92,7 +92,8 @@ struct ReadResult {
   ReadStatus status{};
   SlotId slot{};
   Extent extent;
-  uint32_t checksum = 0;
+  uint32_t checksum =
+      0;  // Its first half. A mailbox lacks room for the other, so the index has it.
 };
 
 struct ReadDone {
@@ -147,7 +148,7 @@ struct Reserved {
 struct FilledSlot {
   SlotId slot{};
   Digest key;
-  uint32_t checksum = 0;
+  Checksum checksum;
   ChainPosition position;
   HintSince<Format::k11, bool> was_in_place;  // Its caller had its address. 0.1 assumes so.
 };

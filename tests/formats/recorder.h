@@ -122,6 +122,11 @@ class Recorder {
 
   template <class T>
   void record_struct() {
+    if constexpr (requires { &T::ieee; }) {
+      if (!codec_.template has<decltype(T::ieee)>()) {
+        return;  // A checksum was a number then, and a number has no line of its own.
+      }
+    }
     const std::string name = argument_in(spelling<T>());
     std::vector<std::string> fields;
     for_each_index<boost::pfr::tuple_size_v<T>>([&](auto index) {

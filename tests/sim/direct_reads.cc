@@ -57,7 +57,7 @@ protocol::ReturnedLink Worker::drain(const protocol::LentLink& link, const LentS
     }
     world_.require(*ask.is_leased, "a worker believed bytes that their holder had let go of");
     const ByteSpan bytes = ask.pool->bytes(ask.from);
-    if (crc32c(bytes) == piece.value_checksum) {
+    if (Checksum::of(bytes).matches(piece.value_checksum)) {
       ++world_.tally.direct_reads;
       world_.tally.hinted_reads += *ask.route.delivery == transfer::Delivery::kHinted ? 1 : 0;
       cluster_.oracle.saw_bytes(key, reading.floors.at(piece.position), bytes);

@@ -35,7 +35,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   std::optional<pool::IndexEntry> hit(WorkerId worker, const Digest& key, Time now) {
     const std::optional<pool::IndexEntry> entry = find(key, now);
     if (entry) {
-      lend(worker, entry->slot);
+      lend(worker, entry->slot, entry->checksum);
       hits_.push_back(entry->slot);
     }
     return entry;
@@ -60,7 +60,9 @@ class MemoryPool : public pool::SharedIndexWriter {
     serving_[shard] = {epoch, deadline};
   }
   void show_fences(uint64_t count) override { fences_ = count; }
-  void lend(WorkerId worker, SlotId slot) override { kept_->leases.emplace(slot, worker); }
+  void lend(WorkerId worker, SlotId slot, Checksum /*checksum*/) override {
+    kept_->leases.emplace(slot, worker);
+  }
   void show_own_save_wait(protocol::NamespaceId /*id*/, std::optional<Duration> /*wait*/) override {
   }
   void show_save_wait(Duration /*wait*/) override {}

@@ -143,7 +143,8 @@ void Oracle::on_put(const protocol::Put& command, const master::Roster& roster) 
   const protocol::Value& value = command.value;
   Key& key = keys_[value.key];
   const auto tag = std::ranges::find_if(key.puts, [&](Tag candidate) {
-    return puts_[candidate].checksum == value.checksum && puts_[candidate].size == value.size;
+    return puts_[candidate].checksum == value.checksum.castagnoli &&
+           puts_[candidate].size == value.size;
   });
   world_.require(tag != key.puts.end(), "a value was committed that nobody put");
   if (tag == key.puts.end()) {
@@ -200,7 +201,8 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
 void Oracle::on_disowned(const protocol::Disown& disown, const protocol::Record& record) {
   ++world_.tally.disowns;
   world_.log(name_of(disown.key) + " is disowned by " + std::to_string(raw(disown.id.writer)));
-  const auto damage = damages_.find({{fleet(), disown.id.writer}, record.value.checksum});
+  const auto damage =
+      damages_.find({{fleet(), disown.id.writer}, record.value.checksum.castagnoli});
   world_.require(may_lack({fleet(), disown.id.writer}, record.value),
                  "a holder came off a record, with no harm to its copy");
   if (damage != damages_.end()) {
@@ -209,13 +211,13 @@ void Oracle::on_disowned(const protocol::Disown& disown, const protocol::Record&
 }
 
 void Oracle::on_damaged(Member owner, const protocol::Value& value) {
-  damages_.emplace(owner, value.checksum);
-  damaged_checksums_.insert(value.checksum);
+  damages_.emplace(owner, value.checksum.castagnoli);
+  damaged_checksums_.insert(value.checksum.castagnoli);
 }
 
 bool Oracle::may_lack(Member owner, const protocol::Value& value) const {
   const auto identity = identities_.find(owner.incarnation);
-  return damages_.contains({owner, value.checksum}) ||
+  return damages_.contains({owner, value.checksum.castagnoli}) ||
          (identity != identities_.end() && was_harmed_on_disk(identity->second.name, value));
 }
 

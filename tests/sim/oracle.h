@@ -53,18 +53,18 @@ class Oracle {
   void on_damaged(Member owner, const protocol::Value& value);
   // The same on the owner's disk. That outlasts a run, and so does the excuse.
   void on_disk_harmed(const std::string& owner, const protocol::Value& value) {
-    harmed_on_disks_.emplace(owner, value.checksum);
+    harmed_on_disks_.emplace(owner, value.checksum.castagnoli);
   }
   bool was_harmed_on_disk(const std::string& owner, const protocol::Value& value) const {
-    return harmed_on_disks_.contains({owner, value.checksum});
+    return harmed_on_disks_.contains({owner, value.checksum.castagnoli});
   }
   bool may_lack(Member owner, const protocol::Value& value) const;
   // Whether these are the bytes of a copy that the nemesis has rotted.
   bool is_rotten(ByteSpan bytes) const;
 
   // The machine has a good copy at this moment.
-  void on_good_copy(const std::string& machine, const Digest& key, uint32_t checksum) {
-    keys_[key].good_copies[{checksum, machine}] = world_.now();
+  void on_good_copy(const std::string& machine, const Digest& key, Checksum checksum) {
+    keys_[key].good_copies[{checksum.castagnoli, machine}] = world_.now();
   }
 
   // An operator has formatted the masters, which ends every value.

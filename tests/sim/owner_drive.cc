@@ -106,7 +106,7 @@ void OwnerDrive::write(DiskOpId id, const DiskRow& row, Extent from) {
       return;
     }
     const ByteSpan source = owner_.pool()->bytes(*operation.extent);
-    if (crc32c(source) != operation.row.value.checksum) {
+    if (!Checksum::of(source).matches(operation.row.value.checksum)) {
       world_.require(cluster_.oracle.is_rotten(source), "a slot was reused while it was written");
       end(id, DiskResult::kMismatch);
       return;
@@ -243,7 +243,7 @@ void OwnerDrive::step(const Action& action) {
 // A save may have begun since the bytes were read, and have found no whole copy to show the oracle.
 void OwnerDrive::note_load(const protocol::Value& value, Extent into) {
   ++world_.tally.disk_loads;
-  if (crc32c(owner_.pool()->bytes(into)) == value.checksum) {
+  if (Checksum::of(owner_.pool()->bytes(into)).matches(value.checksum)) {
     cluster_.oracle.on_good_copy(owner_.machine(), value.key, value.checksum);
   }
 }

@@ -44,7 +44,8 @@ bool OwnerProcess::has(const protocol::Value& value) const {
     return true;
   }
   const owner::Copy* copy = core_->copies().peek(value.id);
-  return copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum;
+  return copy != nullptr && copy->whole &&
+         Checksum::of(pool_->bytes(*copy->extent)).matches(value.checksum);
 }
 
 void OwnerProcess::show_good_copies(const Digest& key) const {
@@ -59,7 +60,7 @@ void OwnerProcess::show_good_copies(const Digest& key) const {
 }
 
 bool OwnerProcess::is_intact(const owner::Copy& copy) const {
-  return crc32c(pool_->bytes(*copy.extent)) == copy.value.checksum;
+  return Checksum::of(pool_->bytes(*copy.extent)).matches(copy.value.checksum);
 }
 
 // Half the time one that is in a write, a transfer or a move, where the races are. Never one that a
@@ -78,7 +79,7 @@ const owner::Copy* OwnerProcess::choose_victim() {
   }
   const owner::Copy* victim = some[world_.random.below(some.size())];
   cluster_.oracle.on_damaged(member_, victim->value);
-  known_rot_.erase(victim->value.checksum);
+  known_rot_.erase(victim->value.checksum.castagnoli);
   world_.log(name() + "'s copy of key " + to_hex(victim->value.key).substr(0, 8) + " is harmed");
   return victim;
 }
@@ -291,7 +292,7 @@ void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
   after(world_.between(10us, 5ms), [this, checks] {
     std::vector<size_t> mismatches;
     for (size_t index = 0; index < checks.size(); ++index) {
-      if (crc32c(pool_->bytes(checks[index].extent)) != checks[index].checksum) {
+      if (!Checksum::of(pool_->bytes(checks[index].extent)).matches(checks[index].checksum)) {
         mismatches.push_back(index);
       }
     }
@@ -304,10 +305,10 @@ void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what
   world_.require(what == owner::BadCopy::kDisowned || cluster_.oracle.may_lack(member_, value) ||
                      (what == owner::BadCopy::kDamagedOnDisk &&
                       cluster_.oracle.was_harmed_on_disk(name(), value)) ||
-                     keeper_.handed_over_rot(value.checksum),
+                     keeper_.handed_over_rot(value.checksum.castagnoli),
                  name() + " took a good copy for a damaged one");
   if (what != owner::BadCopy::kDisowned) {
-    known_rot_.insert(value.checksum);
+    known_rot_.insert(value.checksum.castagnoli);
   }
 }
 
@@ -502,7 +503,8 @@ void OwnerProcess::receive(PullId id, ByteSpan bytes) {
   }
   // The real transport's checksum would hide this, so here it is not allowed to be needed.
   const transfer::Pull& pull = found->second;
-  world_.require(crc32c(bytes) == pull.value.checksum, "a source sent other bytes than were asked");
+  world_.require(Checksum::of(bytes).matches(pull.value.checksum),
+                 "a source sent other bytes than were asked");
   std::ranges::copy(bytes.first(std::min<size_t>(bytes.size(), pull.into.size)),
                     pool_->bytes(pull.into).begin());
   cluster_.oracle.on_good_copy(machine(), pull.value.key, pull.value.checksum);

@@ -46,7 +46,8 @@ void Worker::take_turn() {
     } else if (const Digest& key = keys_.hot[world_.random.below(keys_.hot.size())];
                const auto entry = hit(key)) {
       // Another thread of the same worker, which does not wait for the first.
-      hold_view(key, cluster_.oracle.seen(key), entry->slot, entry->extent, entry->checksum);
+      hold_view(key, cluster_.oracle.seen(key), entry->slot, entry->extent,
+                entry->checksum.castagnoli);
     }
   }
   const Duration pause = world_.now() < rush_ends_ ? 300us : mean_pause_.value_or(50ms);
@@ -160,7 +161,7 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Dir
       world_.require(
           owner_.run() != owner_run_ || !owner_.is_known_rot(pool_->bytes(entry->extent)),
           "a copy was still served after its rot was found");
-      hold_view(keys[0], floors[0], entry->slot, entry->extent, entry->checksum);
+      hold_view(keys[0], floors[0], entry->slot, entry->extent, entry->checksum.castagnoli);
       return;
     }
   }
@@ -229,7 +230,7 @@ void Worker::on_arrival(const Digest& key, Oracle::Version floor) {
   world_.after(world_.between(0us, world_.chance(0.1) ? 300ms : 100us), [=, this, id = id_] {
     if (const auto entry = id == id_ ? hit(key) : std::nullopt) {
       ++world_.tally.streamed;
-      hold_view(key, floor, entry->slot, entry->extent, entry->checksum);
+      hold_view(key, floor, entry->slot, entry->extent, entry->checksum.castagnoli);
     }
   });
 }
@@ -344,7 +345,7 @@ void Worker::reserve_and_fill(const std::vector<Digest>& keys, bool pin, bool if
       const MutableByteSpan buffer = pool_->bytes(slot.extent);
       Oracle::fill(tag, buffer);
       if (!mean_pause_ || world_.chance(0.97)) {
-        filled.slots.push_back({slot.slot, keys[index], crc32c(buffer), {}, index % 2 == 0});
+        filled.slots.push_back({slot.slot, keys[index], Checksum::of(buffer), {}, index % 2 == 0});
         attempts.push_back({tag, floors[index]});
       } else if (owner_.run() == owner_run_) {
         owner_.request(id_, protocol::Abandon{{slot.slot}});

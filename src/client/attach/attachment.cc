@@ -27,6 +27,9 @@ Attachment::Attachment(Handover handover, const Attachment* former,
   for (size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].mapping = std::move(handover.segments[i]);
   }
+  if (former != nullptr && former->pool_id_ == pool_id_) {
+    slot_budget_.succeed(former->slot_budget_);
+  }
 }
 
 std::shared_ptr<Attachment> Attachment::make(Handover handover, const Attachment* former,
@@ -114,6 +117,7 @@ Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, con
   slot.segment_ = segment;
   slot.key_high_ = key.high;
   slot.key_low_ = key.low;
+  slot_budget_.add_open(charge_for(slot.in_pool_));
   return slot;
 }
 
@@ -137,21 +141,28 @@ Result<WriteLease> Attachment::lease_room(const Slot& slot) {
     return owner ? lost_slot_error() : owner.error();
   }
   (*owner)->leases_->open_write(SlotId{slot.slot_});
-  return WriteLease(owner->get(), {SlotId{slot.slot_}, slot.segment_});
+  const int64_t charge = (*owner)->charge_for(slot.in_pool_);
+  (*owner)->slot_budget_.add_in_place(charge);
+  return WriteLease(owner->get(), {SlotId{slot.slot_}, slot.segment_, charge});
+}
+
+void Attachment::end_write(const EndWriteLease& lease) {
+  leases_->close_write(lease.slot);
+  slot_budget_.add_in_place(-lease.charge);
 }
 
 void EndWriteLease::operator()(Attachment* attachment) const {
-  attachment->leases_->close_write(slot);
+  attachment->end_write(*this);
   attachment->leave_segment(segment);
 }
 
 // The lease ends first, since the owner may give the slot to another thread at once.
 void Attachment::abandon(WriteLease room) {
-  const auto [slot, segment] = room.get_deleter();
+  const EndWriteLease lease = room.get_deleter();
   Attachment* const self = room.release();
-  self->leases_->close_write(slot);
-  self->channel_->abandon(slot);
-  self->leave_segment(segment);
+  self->end_write(lease);
+  self->channel_->abandon(lease.slot);
+  self->leave_segment(lease.segment);
 }
 
 bool Attachment::is_in_place(const Slot& slot) {
@@ -183,11 +194,12 @@ Slot Attachment::take_for_commit(Slot& slot) {
   return std::exchange(slot, std::move(left));
 }
 
-bool Attachment::verify(const View& view, uint32_t checksum) {
-  if (checksum != view.checksum_) {
+bool Attachment::verify(const View& view, Checksum checksum) {
+  const bool is_good = checksum.matches(checksum_of(view));
+  if (!is_good) {
     view.attachment_->channel_->report_damage(SlotId{view.slot_});
   }
-  return checksum == view.checksum_;
+  return is_good;
 }
 
 Result<AttachmentGuard> Attachment::acquire_owner_of(const Slot& slot) {
@@ -211,7 +223,9 @@ protocol::FilledSlot Attachment::describe(const Slot& slot) {
 }
 
 void Attachment::surrender(Slot& slot) {
-  slot.attachment_.release()->leave_segment(slot.segment_);
+  Attachment* const self = slot.attachment_.release();
+  self->slot_budget_.add_open(-self->charge_for(slot.in_pool_));
+  self->leave_segment(slot.segment_);
 }
 
 void Attachment::abandon(Slot& slot) {

@@ -10,6 +10,7 @@
 #include "client/attach/channel.h"
 #include "client/attach/closable_ref_count.h"
 #include "client/attach/handshake.h"
+#include "client/attach/slot_budget.h"
 #include "client/fork_guard.h"
 
 namespace poolkv::client {
@@ -27,6 +28,7 @@ using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
 struct EndWriteLease {
   SlotId slot{};
   size_t segment = 0;
+  int64_t charge = 0;
   void operator()(Attachment* attachment) const;
 };
 using WriteLease = std::unique_ptr<Attachment, EndWriteLease>;
@@ -80,6 +82,7 @@ class alignas(64) Attachment {
                                 uint64_t overdraft = 0);
   // It has no buffer yet. Fails once retired.
   Result<Slot> open_slot(const protocol::Reservation& reservation, const Digest& key);
+  bool has_too_many_slots() const { return slot_budget_.exceeds(limits_.budget_bytes); }
   // When a restore last had to ask the owner.
   std::atomic<Time>& last_restore() { return last_restore_; }
   // Gives back what late replies brought. True if there is more to wait for.
@@ -92,9 +95,11 @@ class alignas(64) Attachment {
     const Attachment& self = *view.attachment_;
     return self.annex().trusts_memory && self.index_->shows_as_copied(SlotId{view.slot_});
   }
-  static uint32_t checksum_of(const View& view) { return view.checksum_; }
+  static Checksum checksum_of(const View& view) {
+    return {view.checksum_, view.attachment_->index_->ieee_crc(SlotId{view.slot_})};
+  }
   // Whether the view's bytes should have this checksum. If not, its owner is told.
-  static bool verify(const View& view, uint32_t checksum);
+  static bool verify(const View& view, Checksum checksum);
   // For a slot that goes to the caller.
   static Result<Slot> with_buffer(Slot slot, ReserveOptions options, Deadline& deadline);
   static Result<WriteLease> lease_room(const Slot& slot);
@@ -139,10 +144,11 @@ class alignas(64) Attachment {
     return segment.bytes().subspan(start, extent.size);
   }
 
-  int64_t charge_for(const View& view) const {
-    return static_cast<int64_t>(pool::budget_charge(view.bytes_.size(), limits_.pool_bytes));
+  int64_t charge_for(ByteSpan room) const {
+    return static_cast<int64_t>(pool::budget_charge(room.size(), limits_.pool_bytes));
   }
 
+  void end_write(const EndWriteLease& lease);
   void discard(const protocol::WorkerReply& late);
   // Any of these may be the end of this object.
   void leave_segment(size_t segment);
@@ -166,6 +172,7 @@ class alignas(64) Attachment {
   std::optional<pool::LeaseTable> leases_;
 
   const ino_t pool_id_;
+  SlotBudget slot_budget_;
   std::atomic<size_t> parts_;  // The segments that are mapped, and the calls as one.
   std::optional<Channel> channel_;
   std::shared_ptr<Attachment> self_;

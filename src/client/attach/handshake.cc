@@ -207,6 +207,7 @@ Result<Handover> receive_handover(Fd& socket, Time dialled_at, Deadline& deadlin
   if (const Result<> agreed = agree_on_format(handover); !agreed) {
     return agreed.error();
   }
+  handover.leases.promise_write_leases();
   if (!handover.leases.arrive()) {
     return Error{ErrorCode::kRetry, "the owner hung up before it let this worker in"};
   }

@@ -15,7 +15,7 @@ constexpr size_t kCalledByEach = 2;
 
 void copy_now(Chunk& chunk) {
   chunk.checksum =
-      chunk.to != nullptr ? copy_out_of_pool(chunk.from, chunk.to) : crc32c(chunk.from);
+      chunk.to != nullptr ? copy_out_of_pool(chunk.from, chunk.to) : Checksum::of(chunk.from);
   chunk.is_copied = true;
 }
 
@@ -28,10 +28,10 @@ void add_chunks(ByteSpan from, std::byte* to, std::vector<Chunk>& chunks) {
   }
 }
 
-uint32_t checksum_of(std::span<const Chunk> chunks) {
-  uint32_t checksum = 0;
+Checksum checksum_of(std::span<const Chunk> chunks) {
+  Checksum checksum;
   for (const Chunk& chunk : chunks) {
-    checksum = crc32c_share(checksum, chunk.from.size()) ^ chunk.checksum;
+    checksum = checksum.share(chunk.from.size()) ^ chunk.checksum;
   }
   return checksum;
 }

@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/system.h"
 #include "client/deadline.h"
 #include "protocol/loan.h"
@@ -16,7 +17,7 @@ struct Chunk {
   ByteSpan from;
   std::byte* to = nullptr;  // Null if only the checksum is wanted.
   bool is_copied = false;
-  uint32_t checksum = 0;  // Of `from`, once it is copied.
+  Checksum checksum;  // Of `from`, once it is copied.
 };
 
 // Short enough that threads end together, and that revoking a loan waits for less than one step.
@@ -25,7 +26,7 @@ static_assert(kMostChunkBytes <= kCopyStepBytes);
 
 void add_chunks(ByteSpan from, std::byte* to, std::vector<Chunk>& chunks);
 // Of all their bytes in a row, once they are copied.
-uint32_t checksum_of(std::span<const Chunk> chunks);
+Checksum checksum_of(std::span<const Chunk> chunks);
 
 // Threads that help to fill a caller's buffers, since one core is slower than the network. They are
 // started when first needed. A caller never waits for one to wake, only for a task that it has

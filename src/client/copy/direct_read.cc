@@ -86,7 +86,7 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
 
   void on_bytes(AskId ask, ByteSpan bytes) override {
     Progress& progress = progress_[index_of(ask)];
-    progress.checksum = crc32c(bytes, progress.checksum);
+    progress.checksum = progress.checksum.extended_by(bytes);
     progress.left -= bytes.size();
     left_ -= bytes.size();
     if (progress.left > 0) {
@@ -107,7 +107,7 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
   struct Progress {
     bool is_open = false;
     uint32_t left = 0;
-    uint32_t checksum = 0;
+    Checksum checksum;
     size_t place = 0;
   };
 
@@ -120,7 +120,7 @@ class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
 
   DirectRead& read_;
   const protocol::LentLink& link_;
-  std::vector<std::optional<uint32_t>>& checksums_;
+  std::vector<std::optional<Checksum>>& checksums_;
   std::vector<Progress> progress_;
   Scatter places_;
   size_t open_ = 0;
@@ -200,25 +200,26 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
 void DirectRead::judge() {
   struct Tally {
     bool is_whole = true;
-    uint32_t mismatch = 0;  // The value's checksum, less the shares of its pieces.
+    Checksum expected;
+    Checksum shares;
     size_t link = 0;
   };
   std::vector<Tally> tallies(values_.size());
   for (size_t link = 0; link < loan_.links.size(); ++link) {
     for (size_t index = 0; const LentPiece& piece : loan_.links[link].pieces) {
-      const std::optional<uint32_t> checksum = checksums_[link][index++];
+      const std::optional<Checksum> checksum = checksums_[link][index++];
       Tally& tally = tallies[&value_at(piece.position) - values_.data()];
       tally.is_whole = tally.is_whole && checksum;
-      tally.mismatch ^= piece.offset == 0 ? piece.value_checksum : 0;
-      tally.mismatch ^=
-          crc32c_share(checksum.value_or(0), piece.value_size - piece.offset - piece.size);
+      tally.expected = piece.value_checksum;
+      tally.shares ^=
+          checksum.value_or(Checksum()).share(piece.value_size - piece.offset - piece.size);
       tally.link = link;
     }
   }
   for (size_t index = 0; index < values_.size(); ++index) {
     const Tally& tally = tallies[index];
-    values_[index].has_come = tally.is_whole && tally.mismatch == 0;
-    if (tally.is_whole && tally.mismatch != 0) {
+    values_[index].has_come = tally.is_whole && tally.shares.matches(tally.expected);
+    if (tally.is_whole && !values_[index].has_come) {
       return_.links[tally.link].corrupt.push_back(values_[index].position);
     }
   }

@@ -42,7 +42,7 @@ class DirectRead {
   std::vector<Value> values_;
   // These two have an entry for each link.
   protocol::Return return_;
-  std::vector<std::vector<std::optional<uint32_t>>> checksums_;  // Of the pieces that have come.
+  std::vector<std::vector<std::optional<Checksum>>> checksums_;  // Of the pieces that have come.
   // Of all links together.
   std::atomic<size_t> bytes_ = 0;
   std::atomic<Time> last_progress_{};

@@ -60,7 +60,7 @@ class Inquiry {
   struct VerifiedBytes {
     const std::byte* start = nullptr;
     size_t size = 0;
-    uint32_t checksum = 0;
+    Checksum checksum;
 
     static VerifiedBytes of(const View& view);
     bool operator==(const VerifiedBytes&) const = default;

@@ -33,7 +33,7 @@ class SharedChecksums::Visit {
     }
   }
 
-  std::vector<std::optional<uint32_t>> run(Deadline& deadline) && {
+  std::vector<std::optional<Checksum>> run(Deadline& deadline) && {
     const Time wait_until = Clock::now() + std::min(kLongestWaitForAPass, deadline.left() / 2);
     const auto can_go_on = [&](Duration longest) {
       std::unique_lock lock(shared_.mutex_);
@@ -111,14 +111,14 @@ class SharedChecksums::Visit {
 
   SharedChecksums& shared_;
   const std::span<const ByteSpan> values_;
-  std::vector<std::optional<uint32_t>> checksums_;
+  std::vector<std::optional<Checksum>> checksums_;
   std::vector<Table::iterator> entries_;
   uint64_t came_ = 0;
   std::vector<size_t> own_;  // The values of its own pass.
   uint64_t began_ = 0;
 };
 
-std::vector<std::optional<uint32_t>> SharedChecksums::take(std::span<const ByteSpan> values,
+std::vector<std::optional<Checksum>> SharedChecksums::take(std::span<const ByteSpan> values,
                                                            Deadline& deadline) {
   return Visit(*this, values).run(deadline);
 }

@@ -14,7 +14,7 @@ class SharedChecksums {
   explicit SharedChecksums(CopyThreads& threads) : threads_(threads) {}
 
   // The caller holds a view of each. A checksum is empty if there was no time for it.
-  std::vector<std::optional<uint32_t>> take(std::span<const ByteSpan> values, Deadline& deadline);
+  std::vector<std::optional<Checksum>> take(std::span<const ByteSpan> values, Deadline& deadline);
 
  private:
   class Visit;
@@ -23,7 +23,7 @@ class SharedChecksums {
     size_t visits = 0;
     size_t under_way = 0;
     uint64_t last_began = 0;  // Of the latest that has ended, on the scale of `events_`.
-    uint32_t checksum = 0;
+    Checksum checksum;
   };
 
   using Table = std::map<std::pair<const std::byte*, size_t>, Passes>;

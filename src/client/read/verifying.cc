@@ -21,12 +21,12 @@ bool verify_views(std::span<Finding> findings, SharedChecksums& checksums, Deadl
     return true;
   }
   const Time began = Clock::now();
-  const std::vector<std::optional<uint32_t>> taken = checksums.take(values, deadline);
+  const std::vector<std::optional<Checksum>> taken = checksums.take(values, deadline);
   deadline.stopwatch().note_copy(began);
 
   bool are_good = true;
   for (size_t next = 0; Finding * finding : unverified) {
-    const std::optional<uint32_t> checksum = taken[next++];
+    const std::optional<Checksum> checksum = taken[next++];
     if (!checksum) {
       *finding = {.error = late_copy_error(ErrorCode::kRetry), .merely_late = true};
     } else if (Attachment::verify(*finding->view, *checksum)) {

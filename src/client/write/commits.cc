@@ -130,7 +130,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
       bytes += slots[next].buffer().size();
       taken.push_back(Attachment::take_for_commit(slots[next]));
     }
-    const std::vector<Result<uint32_t>> checksums = seal(taken, deadline);
+    const std::vector<Result<Checksum>> checksums = seal(taken, deadline);
     std::vector<Filled> window;
     for (size_t i = 0, index = next - taken.size(); i < taken.size(); ++i, ++index) {
       if (checksums[i]) {

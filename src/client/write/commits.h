@@ -19,7 +19,7 @@ inline bool has_room(size_t values_in_window, uint64_t bytes_in_window, const Li
 struct Filled {
   size_t index;  // In the batch.
   Slot slot;
-  uint32_t checksum;
+  Checksum checksum;
 };
 
 // The commits of one batch that are on their way. Each one's outcome goes into `results`, by the

@@ -11,8 +11,8 @@ namespace {
 
 using protocol::WriteOutcome;
 
-Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
-  uint32_t checksum = 0;
+Result<Checksum> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
+  Checksum checksum;
   for (const ByteSpan piece : pieces) {
     const auto step = [&](size_t offset, size_t length) {
       pool::map_ahead(buffer.subspan(offset, length));  // Or each page's first write would fault.
@@ -29,7 +29,7 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
 
 // Fills as many as one mapping can serve, and at least one.
 void fill_some(std::span<const Filling> fillings, Deadline& deadline,
-               std::vector<Result<uint32_t>>& checksums) {
+               std::vector<Result<Checksum>>& checksums) {
   WritableRooms rooms;
   size_t count = 0;
   while (count < fillings.size() && rooms.add(*fillings[count].slot)) {
@@ -41,20 +41,34 @@ void fill_some(std::span<const Filling> fillings, Deadline& deadline,
   }
 }
 
-Result<uint32_t> seal_in_place(Slot& slot, Deadline& deadline) {
+Result<Checksum> seal_in_place(Slot& slot, Deadline& deadline) {
   // First, so that no store can come after the checksum.
   if (const Result<> ended = Attachment::end_writes_in_place(slot, deadline); !ended) {
     return ended.error();
   }
   const ByteSpan room = Attachment::room_of(slot);
-  uint32_t checksum = 0;
+  Checksum checksum;
   const auto step = [&](size_t offset, size_t length) {
-    checksum = crc32c(room.subspan(offset, length), checksum);
+    checksum = checksum.extended_by(room.subspan(offset, length));
   };
   if (!deadline.copy_in_steps(room.size(), step)) {
     return late_copy_error(ErrorCode::kRefused);
   }
   return checksum;
+}
+
+Room no_room(WriteOutcome why, const Limits& limits) {
+  const Result<> result = write_result(why, limits);
+  return {result ? Error{ErrorCode::kRefused} : result.error(), why};
+}
+
+Room take_room(Attachment& owner, const protocol::Reservation& given, const Digest& key) {
+  if (given.outcome != WriteOutcome::kApplied) {
+    return no_room(given.outcome, owner.limits());
+  }
+  Result<Slot> slot = owner.open_slot(given, key);
+  return owner.has_too_many_slots() ? no_room(WriteOutcome::kOverBudget, owner.limits())
+                                    : Room{std::move(slot)};
 }
 
 }  // namespace
@@ -64,15 +78,8 @@ std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reser
   const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
   std::vector<Room> rooms;
   for (size_t i = 0; i < keys.size(); ++i) {
-    if (!reply) {
-      rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
-    } else if (const auto& given = reply->reservations.at(i);
-               given.outcome != WriteOutcome::kApplied) {
-      const Result<> result = write_result(given.outcome, owner.limits());
-      rooms.push_back({result ? Error{ErrorCode::kRefused} : result.error(), given.outcome});
-    } else {
-      rooms.push_back({owner.open_slot(given, keys[i])});
-    }
+    rooms.push_back(reply ? take_room(owner, reply->reservations.at(i), keys[i])
+                          : Room{no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
   }
   if (owner.channel().is_closed()) {
     return std::nullopt;
@@ -80,15 +87,15 @@ std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reser
   return rooms;
 }
 
-std::vector<Result<uint32_t>> fill(std::span<const Filling> fillings, Deadline& deadline) {
-  std::vector<Result<uint32_t>> checksums;
+std::vector<Result<Checksum>> fill(std::span<const Filling> fillings, Deadline& deadline) {
+  std::vector<Result<Checksum>> checksums;
   while (checksums.size() < fillings.size()) {
     fill_some(fillings.subspan(checksums.size()), deadline, checksums);
   }
   return checksums;
 }
 
-std::vector<Result<uint32_t>> seal(std::span<Slot> slots, Deadline& deadline) {
+std::vector<Result<Checksum>> seal(std::span<Slot> slots, Deadline& deadline) {
   std::vector<ByteSpan> buffers(slots.size());
   std::vector<Filling> fillings;
   for (size_t i = 0; i < slots.size(); ++i) {
@@ -97,9 +104,9 @@ std::vector<Result<uint32_t>> seal(std::span<Slot> slots, Deadline& deadline) {
       fillings.push_back({&slots[i], {&buffers[i], 1}});
     }
   }
-  const std::vector<Result<uint32_t>> copied = fill(fillings, deadline);
+  const std::vector<Result<Checksum>> copied = fill(fillings, deadline);
   auto next_copied = copied.begin();
-  std::vector<Result<uint32_t>> checksums;
+  std::vector<Result<Checksum>> checksums;
   for (Slot& slot : slots) {
     if (Attachment::is_in_place(slot)) {
       checksums.push_back(seal_in_place(slot, deadline));

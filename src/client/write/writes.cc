@@ -165,13 +165,13 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
       fillings.push_back({&*slot, values_[window[i]]});
     }
   }
-  const std::vector<Result<uint32_t>> checksums = fill(fillings, deadline_);
+  const std::vector<Result<Checksum>> checksums = fill(fillings, deadline_);
   auto next_checksum = checksums.begin();
   std::vector<Filled> filled;
   std::vector<size_t> unwritten;
   for (size_t i = 0; i < window.size(); ++i) {
     Room& room = (*rooms)[i];
-    const Result<uint32_t> checksum = room.slot ? *next_checksum++ : room.slot.error();
+    const Result<Checksum> checksum = room.slot ? *next_checksum++ : room.slot.error();
     if (checksum) {
       filled.push_back({window[i], *std::move(room.slot), *checksum});
     } else if (room.why_none == protocol::WriteOutcome::kAlreadyThere) {

@@ -15,7 +15,7 @@ namespace poolkv::owner {
 // Bytes of the pool, and the checksum that they should have.
 struct Check {
   Extent extent;
-  uint32_t checksum = 0;
+  Checksum checksum;
 };
 
 enum class BadCopy : uint8_t {

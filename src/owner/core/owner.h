@@ -35,6 +35,7 @@ class Owner {
   [[nodiscard]] bool on_master_batch(LinkId link, ByteSpan batch, Time now);
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request, Time now);
+  std::vector<SlotId> slots_reserved_by(WorkerId id) const { return reservations_.slots_of(id); }
   // Only once the worker can no longer write to its reservations.
   void on_worker_gone(WorkerId worker, Time now);
 

@@ -388,7 +388,7 @@ void Daemon::start_checks(const std::vector<Check>& checks) {
   scrubber_.post([this, checks] {
     std::vector<size_t> mismatches;
     for (size_t index = 0; index < checks.size(); ++index) {
-      if (crc32c(pool_.bytes(checks[index].extent)) != checks[index].checksum) {
+      if (!Checksum::of(pool_.bytes(checks[index].extent)).matches(checks[index].checksum)) {
         mismatches.push_back(index);
       }
     }
@@ -484,6 +484,12 @@ void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request)
   if (is_a_read) {
     let_reads_pass();
   }
+}
+
+std::vector<SlotId> Daemon::slots_reserved_by(WorkerId worker) {
+  std::vector<SlotId> slots;
+  tell([&](Time) { slots = core_.slots_reserved_by(worker); });
+  return slots;
 }
 
 void Daemon::on_worker_gone(WorkerId worker) {

@@ -96,6 +96,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void on_link_down(LinkId link) override;
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
+  std::vector<SlotId> slots_reserved_by(WorkerId worker) override;
   void on_worker_gone(WorkerId worker) override;
   void on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) override;
   void on_worker_removed(WorkerId worker) override;

@@ -176,6 +176,10 @@ Result<> KeptPool::take_over(const Options& options) {
 
 Result<> KeptPool::take_over_workers() {
   former_workers_.emplace(*pool_);
+  std::map<WorkerId, std::vector<SlotId>> reserved;
+  for (const CopyTable::Entry& entry : table_.found()) {
+    reserved[entry.row.filler].push_back(entry.slot);
+  }
   const keeper::Parcels& parcels = deposit_.parcels();
   for (auto next = parcels.lower_bound(parcel_of({})); next != parcels.end(); ++next) {
     const auto& [id, parcel] = *next;
@@ -185,7 +189,8 @@ Result<> KeptPool::take_over_workers() {
     }
     const WorkerId worker{raw(id) - kFirstWorkerParcel};
     LocalPeer peer{.pidfd = parcel.files[0].duplicate()};
-    if (auto added = former_workers_->add(worker, std::move(peer), parcel.files[1], note->slots);
+    if (auto added = former_workers_->add(worker, std::move(peer), parcel.files[1], note->slots,
+                                          reserved[worker]);
         !added) {
       return added;
     }

@@ -5,7 +5,9 @@
 #include <xxh_x86dispatch.h>  // The same hashes, by the widest vectors that the processor has.
 #endif
 
+#include <functional>
 #include <mutex>
+#include <numeric>
 
 #include "base/checksum.h"
 
@@ -35,6 +37,7 @@ ValueIo::ValueIo(DiskOpId id, DiskRow row, MutableByteSpan in_pool)
     pieces_.emplace_back();
   }
   hashes_.resize(pieces_.size());
+  shares_.resize(pieces_.size());
 }
 
 void ValueIo::copy_from_pool(size_t piece, MutableByteSpan pages) {
@@ -42,7 +45,7 @@ void ValueIo::copy_from_pool(size_t piece, MutableByteSpan pages) {
   const bool is_copied = copy_unless_failed(in_pool_.subspan(offset, size), pages.data());
   if (is_copied) {
     // Both are of the copy, so the hash vouches for bytes that have matched the checksum.
-    checksum_ ^= crc32c_share(crc32c(pages.first(size)), row_.value.size - offset - size);
+    shares_[piece] = Checksum::of(pages.first(size)).share(row_.value.size - offset - size);
     hashes_[piece] = hash_under(row_.value.id, pages.first(size));
   }
   std::ranges::fill(pages.subspan(is_copied ? size : 0), std::byte{0});  // Another value was here.
@@ -74,7 +77,8 @@ void ValueIo::abandon() {
 }
 
 DiskCompletion ValueIo::result_of_write() const {
-  return {id_, verdict(checksum_ == row_.value.checksum), whole_hash()};
+  const Checksum whole = std::reduce(shares_.begin(), shares_.end(), Checksum(), std::bit_xor());
+  return {id_, verdict(whole.matches(row_.value.checksum)), whole_hash()};
 }
 
 DiskCompletion ValueIo::result_of_read() const {

@@ -51,10 +51,10 @@ class ValueIo {
   const MutableByteSpan in_pool_;
   absl::InlinedVector<Piece, 2> pieces_;
   absl::InlinedVector<DiskHash, 2> hashes_;  // By piece.
+  absl::InlinedVector<Checksum, 2> shares_;  // Likewise.
 
   std::shared_mutex copying_;
   std::atomic<bool> has_failed_ = false;
-  std::atomic<uint32_t> checksum_ = 0;
   std::atomic<size_t> pieces_ended_ = 0;
 };
 

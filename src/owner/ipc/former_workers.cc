@@ -4,7 +4,8 @@
 
 namespace poolkv::owner {
 
-Result<> FormerWorkers::add(WorkerId id, LocalPeer peer, const Fd& leases, uint32_t slots) {
+Result<> FormerWorkers::add(WorkerId id, LocalPeer peer, const Fd& leases, uint32_t slots,
+                            std::vector<SlotId> reserved) {
   using pool::LeaseTable;
   auto memory = pool::Mapping::of(leases, LeaseTable::bytes_for(slots), pool::Access::kReadWrite);
   if (!memory) {
@@ -15,7 +16,7 @@ Result<> FormerWorkers::add(WorkerId id, LocalPeer peer, const Fd& leases, uint3
   std::vector<SlotId> counted_before;
   table->collect_hits(counted_before);
   pool_->add_worker(id, table);
-  workers_[id] = {std::move(peer), std::move(table)};
+  workers_[id] = {std::move(peer), std::move(table), std::move(reserved)};
   return {};
 }
 
@@ -26,12 +27,16 @@ std::vector<WorkerId> FormerWorkers::ids() const {
 
 FormerWorkers::Changes FormerWorkers::survey() {
   Changes changes;
+  const Time now = Clock::now();
   for (auto& [id, worker] : workers_) {
     const bool has_left = worker.leases->has_departed() || has_died(worker.peer);
     if ((has_left || worker.leases->has_closed()) && !std::exchange(worker.is_gone, true)) {
       changes.gone.push_back(id);
     }
-    if (has_left && worker.quarantine.is_over(*worker.leases, Clock::now())) {
+    if (has_left && !worker.quarantine.has_begun()) {
+      worker.quarantine.begin(*worker.leases, worker.reserved, now);
+    }
+    if (worker.quarantine.is_over(now)) {
       pool_->remove_worker(id);
       worker.leases->free_memory();
       changes.removed.push_back(id);

@@ -20,7 +20,8 @@ class FormerWorkers {
   explicit FormerWorkers(pool::Pool& pool) : pool_(&pool) {}
 
   // `slots` is the limit of the pool as the worker knew it.
-  Result<> add(WorkerId id, LocalPeer peer, const Fd& leases, uint32_t slots);
+  Result<> add(WorkerId id, LocalPeer peer, const Fd& leases, uint32_t slots,
+               std::vector<SlotId> reserved);
   std::vector<WorkerId> ids() const;
   // Nothing announces these.
   Changes survey();
@@ -29,6 +30,7 @@ class FormerWorkers {
   struct Former {
     LocalPeer peer;
     std::shared_ptr<pool::LeaseTable> leases;
+    std::vector<SlotId> reserved;
     bool is_gone = false;
     Quarantine quarantine;
   };

@@ -284,7 +284,9 @@ void SocketGateway::stop_watching(Worker& worker) {
 
 void SocketGateway::on_death(Worker& worker) {
   stop_watching(worker);
-  worker.quarantine.is_over(*worker.leases, Clock::now()) ? remove(worker) : report_gone(worker);
+  const Time now = Clock::now();
+  worker.quarantine.begin(*worker.leases, events_->slots_reserved_by(worker.id), now);
+  worker.quarantine.is_over(now) ? remove(worker) : report_gone(worker);
 }
 
 void SocketGateway::remove(Worker& worker) {
@@ -321,8 +323,7 @@ void SocketGateway::survey() {
   const Time now = Clock::now();
   for (auto next = workers_.begin(); next != workers_.end();) {
     Worker& worker = *(next++)->second;
-    if (worker.leases->has_departed() ||
-        (worker.quarantine.has_begun() && worker.quarantine.is_over(*worker.leases, now))) {
+    if (worker.leases->has_departed() || worker.quarantine.is_over(now)) {
       remove(worker);
       continue;
     }

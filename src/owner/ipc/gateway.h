@@ -36,6 +36,7 @@ class GatewayEvents {
   virtual ~GatewayEvents() = default;
 
   virtual void on_request(WorkerId worker, const protocol::WorkerRequest& request) = 0;
+  virtual std::vector<SlotId> slots_reserved_by(WorkerId worker) = 0;
   // Once. It will ask nothing more, and can touch the pool only where its lease table says.
   virtual void on_worker_gone(WorkerId worker) = 0;
 

@@ -16,14 +16,12 @@ class Quarantine {
   // files.
   static constexpr Duration kLength = 30s;
 
-  bool has_begun() const { return end_.has_value(); }
-  // For a worker that has died. The first call begins it, if there is any need.
-  bool is_over(pool::LeaseTable& leases, Time now) {
-    if (!end_) {
-      end_ = leases.keep_only_writes() ? now + kLength : now;
-    }
-    return now >= *end_;
+  // For a worker that has died. It is over at once if there is no need.
+  void begin(pool::LeaseTable& leases, std::span<const SlotId> reserved, Time now) {
+    end_ = leases.keep_only_writes(reserved) ? now + kLength : now;
   }
+  bool has_begun() const { return end_.has_value(); }
+  bool is_over(Time now) const { return end_ && now >= *end_; }
 
  private:
   std::optional<Time> end_;

@@ -284,7 +284,7 @@ std::span<const MutableByteSpan> PullLink::places(AskId ask) {
 void PullLink::on_bytes(AskId ask, ByteSpan bytes) {
   Receipt& receipt = receipts_.at(ask);
   receipt.checksum = is_staged() ? copy_into_pool(bytes, receipt.unfilled.data(), receipt.checksum)
-                                 : crc32c(bytes, receipt.checksum);
+                                 : receipt.checksum.extended_by(bytes);
   receipt.unfilled = receipt.unfilled.subspan(bytes.size());
   if (receipt.unfilled.empty()) {
     is_within_chunk_ = false;  // The time that the listener takes is not the link's.

@@ -33,7 +33,7 @@ class PullLink : public Link, private ReplyStream::Receiver {
 
     // The link no longer writes to the piece. Empty unless that ends its pull.
     virtual std::optional<Pulled> on_piece_ended(PullLink& link, const Piece& piece,
-                                                 PullResult result, uint32_t checksum) = 0;
+                                                 PullResult result, Checksum checksum) = 0;
     // Once this returns, the link is given nothing more.
     virtual void on_closed(PullLink& link) = 0;
   };
@@ -74,7 +74,7 @@ class PullLink : public Link, private ReplyStream::Receiver {
     Piece piece;
     Time deadline;
     MutableByteSpan unfilled;
-    uint32_t checksum = 0;
+    Checksum checksum;
   };
 
   struct Handback {

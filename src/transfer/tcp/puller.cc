@@ -126,13 +126,12 @@ void Puller::sweep(Time now) {
 }
 
 std::optional<Pulled> Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
-                                             uint32_t checksum) {
-  const uint32_t share =
-      crc32c_share(checksum, piece.route.size - piece.offset - piece.into.size());
+                                             Checksum checksum) {
+  const Checksum share = checksum.share(piece.route.size - piece.offset - piece.into.size());
   std::unique_lock lock(mutex_);
   Progress& progress = pulls_.at(piece.pull);
   account_for(piece, progress.pull.urgency, result == PullResult::kComplete);
-  progress.mismatch ^= share;
+  progress.shares ^= share;
   const Time connected = link.is_connecting() ? Clock::now() : link.first_heard();
   progress.connecting = std::max(progress.connecting, connected - progress.started);
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
@@ -147,7 +146,8 @@ std::optional<Pulled> Puller::on_piece_ended(PullLink& link, const Piece& piece,
     unlock_and_flush(std::move(lock));
     return std::nullopt;
   }
-  const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
+  const bool is_corrupt = progress.result == PullResult::kComplete &&
+                          !progress.shares.matches(progress.pull.value.checksum);
   const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
   const PullTimes times{progress.connecting, link.backlog()};
   pulls_.erase(piece.pull);
@@ -187,7 +187,7 @@ void Puller::carry_out(const Warm& warm) {
 
 void Puller::carry_out(const Pull& pull) {
   POOLKV_CHECK(pull.into.size == pull.value.size && !pulls_.contains(pull.id));
-  pulls_[pull.id] = {.pull = pull, .unasked = pull.value.size, .mismatch = pull.value.checksum};
+  pulls_[pull.id] = {.pull = pull, .unasked = pull.value.size};
   Lane& lane = lanes_[raw(pull.urgency)];
   lane.backlog.push_back(pull.id);
   lane.bytes_wanted += pull.value.size;

@@ -60,7 +60,7 @@ class Puller : private PullLink::Listener {
     Time started;
     Duration connecting{};
     uint32_t unasked = 0;
-    uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
+    Checksum shares;  // Of the pieces so far.
     PullResult result = PullResult::kComplete;
     bool is_unwanted = false;  // It ends with its next piece, since only a link can say so.
     absl::InlinedVector<std::shared_ptr<PullLink>, 2> links;  // One for each piece under way.
@@ -79,7 +79,7 @@ class Puller : private PullLink::Listener {
   };
 
   std::optional<Pulled> on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
-                                       uint32_t checksum) override;
+                                       Checksum checksum) override;
   void on_closed(PullLink& link) override;
 
   void carry_out(const Warm& warm);

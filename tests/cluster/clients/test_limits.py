@@ -43,6 +43,18 @@ def test_after_a_restart_a_slot_in_place_holds_only_its_own_room(start_cluster):
     wait_until(lambda: metric(owner, "passing_bytes") == 0, "that is free too")
 
 
+def test_a_restart_gives_no_second_budget_for_slots(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=48)
+    store = cluster.connect(0)
+    slots = [store.reserve(f"{n}", 4 * MIB, timeout=PATIENCE, in_place=True) for n in range(4)]
+    for _ in range(2):
+        restart_with_its_pool(cluster.owners[0])
+        with pytest.raises(poolkv.Refused, match="budget"):
+            store.reserve("more", MIB, timeout=PATIENCE)
+    slots.pop().abort()
+    put_eventually(store, "more", bytes(4 * MIB))
+
+
 def test_one_long_batch_is_not_hung_up_on(start_cluster):
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=1024, flags=("--shards", 64))
     store, *_idle = (cluster.connect(0) for _ in range(130))

@@ -7,6 +7,15 @@ namespace {
 
 TEST(Checksum, MatchesTheStandardCheckValue) {
   EXPECT_EQ(crc32c(as_bytes("123456789")), 0xe3069283);
+  EXPECT_EQ(Checksum::of(as_bytes("123456789")), (Checksum{0xe3069283, 0xcbf43926}));
+}
+
+TEST(Checksum, IsComparedAsFarAsTheValueHasOne) {
+  const Checksum taken{1, 2};
+  EXPECT_TRUE(taken.matches({1, 2}));
+  EXPECT_TRUE(taken.matches({1}));
+  EXPECT_FALSE(taken.matches({1, 3}));
+  EXPECT_FALSE(taken.matches({3}));
 }
 
 TEST(Checksum, ContinuesAcrossPieces) {
@@ -15,8 +24,8 @@ TEST(Checksum, ContinuesAcrossPieces) {
 
 TEST(Checksum, IsTheSumOfItsPartsShares) {
   const std::string tail(70'001, 'x');
-  EXPECT_EQ(crc32c_share(crc32c(as_bytes("12345")), tail.size()) ^ crc32c(as_bytes(tail)),
-            crc32c(as_bytes("12345" + tail)));
+  EXPECT_EQ(Checksum::of(as_bytes("12345")).share(tail.size()) ^ Checksum::of(as_bytes(tail)),
+            Checksum::of(as_bytes("12345" + tail)));
 }
 
 }  // namespace

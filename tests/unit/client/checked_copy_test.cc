@@ -11,15 +11,22 @@
 namespace poolkv::client {
 namespace {
 
-// The definition, bit by bit. Element n is the checksum after n bytes.
-std::vector<uint32_t> checksums_of_prefixes(ByteSpan bytes, uint32_t so_far) {
-  std::vector<uint32_t> checksums{so_far};
+// The definition, bit by bit.
+uint32_t crc_after(std::byte byte, uint32_t so_far, uint32_t polynomial) {
+  uint32_t state = ~so_far ^ static_cast<uint32_t>(byte);
+  for (int bit = 0; bit < 8; ++bit) {
+    state = (state >> 1) ^ ((state & 1) != 0 ? polynomial : 0);
+  }
+  return ~state;
+}
+
+// Element n is the checksum after n bytes.
+std::vector<Checksum> checksums_of_prefixes(ByteSpan bytes, Checksum so_far) {
+  std::vector<Checksum> checksums{so_far};
   for (const std::byte byte : bytes) {
-    uint32_t state = ~checksums.back() ^ static_cast<uint32_t>(byte);
-    for (int bit = 0; bit < 8; ++bit) {
-      state = (state >> 1) ^ ((state & 1) != 0 ? 0x82f63b78 : 0);
-    }
-    checksums.push_back(~state);
+    const auto [castagnoli, ieee] = checksums.back();
+    checksums.push_back(
+        {crc_after(byte, castagnoli, 0x82f63b78), crc_after(byte, *ieee, 0xedb88320)});
   }
   return checksums;
 }
@@ -37,7 +44,7 @@ class CheckedCopy : public testing::TestWithParam<const ChecksumKernel*> {
  protected:
   static constexpr size_t kBytes = 128 * kKiB;
   static constexpr size_t kLine = 64;
-  static constexpr uint32_t kSoFar = 0x9e3779b9;
+  static inline const Checksum kSoFar{0x9e3779b9, 0x7f4a7c15};
   static constexpr std::byte kUntouched{0xa5};
 
   void SetUp() override {
@@ -55,7 +62,7 @@ class CheckedCopy : public testing::TestWithParam<const ChecksumKernel*> {
 
   // Whether `copy(to)` gives that checksum, and writes just the bytes of `from`.
   template <class Copy>
-  bool is_exact(ByteSpan from, size_t alignment, uint32_t checksum, Copy copy) {
+  bool is_exact(ByteSpan from, size_t alignment, Checksum checksum, Copy copy) {
     Bytes expected(alignment + from.size() + kLine, kUntouched);
     copy_bytes(expected, target_.data());
     copy_bytes(from, &expected[alignment]);
@@ -69,9 +76,9 @@ class CheckedCopy : public testing::TestWithParam<const ChecksumKernel*> {
 
 TEST_P(CheckedCopy, AKernelIsRightAtEveryAlignmentAndLengthUpToSeveralStrides) {
   const ChecksumKernel* kernel = GetParam();
-  const auto checksum = kernel != nullptr ? kernel->checksum : portable_crc32c;
+  const auto checksum = kernel != nullptr ? kernel->checksum : portable_checksum;
   for (size_t start = 0; start < kLine; ++start) {
-    const std::vector<uint32_t> expected =
+    const std::vector<Checksum> expected =
         checksums_of_prefixes(source_.subspan(start, 1600), kSoFar);
     for (size_t length = 0; length < expected.size(); ++length) {
       const ByteSpan from = source_.subspan(start, length);
@@ -91,8 +98,8 @@ TEST_P(CheckedCopy, IsRightBothWaysUpToTheEndOfAMapping) {
   for (const size_t length : std::initializer_list<size_t>{
            0, 1, kLeastUncachedBytes - 1, kLeastUncachedBytes, 32 * kKiB + 1, 70'001, kBytes}) {
     const ByteSpan from = source_.last(length);
-    const uint32_t alone = checksums_of_prefixes(from, 0).back();
-    const uint32_t continued = checksums_of_prefixes(from, kSoFar).back();
+    const Checksum alone = checksums_of_prefixes(from, {}).back();
+    const Checksum continued = checksums_of_prefixes(from, kSoFar).back();
     const auto in = [&](std::byte* to) { return copy_into_pool(from, to, kSoFar, GetParam()); };
     const auto out = [&](std::byte* to) { return copy_out_of_pool(from, to, GetParam()); };
     for (size_t alignment = 0; alignment < kLine && length < kBytes; ++alignment) {
@@ -101,7 +108,7 @@ TEST_P(CheckedCopy, IsRightBothWaysUpToTheEndOfAMapping) {
     }
     EXPECT_EQ(in(target_.last(length).data()), continued);
     EXPECT_EQ(out(target_.last(length).data()), alone);
-    EXPECT_EQ(crc32c(from, kSoFar), continued);
+    EXPECT_EQ(kSoFar.extended_by(from), continued);
   }
 }
 
@@ -127,15 +134,15 @@ bool holds_under_writes_to(MutableByteSpan bytes, IsRight is_right) {
 TEST_P(CheckedCopy, TheChecksumIsOfWhatWasStoredThoughTheSourceChanges) {
   const MutableByteSpan from = source_.first(kLeastUncachedBytes + 200);
   EXPECT_TRUE(holds_under_writes_to(from, [&] {
-    const uint32_t checksum = copy_into_pool(from, &target_[1], 0, GetParam());
-    return checksum == crc32c(target_.subspan(1, from.size()));
+    const Checksum checksum = copy_into_pool(from, &target_[1], {}, GetParam());
+    return checksum == Checksum::of(target_.subspan(1, from.size()));
   }));
 }
 
 TEST_P(CheckedCopy, AStrayWriteToThePoolNeverGetsIntoTheChecksum) {
   const ByteSpan from = source_.first(kLeastUncachedBytes + 200);
   EXPECT_TRUE(holds_under_writes_to(target_.subspan(1, from.size()), [&] {
-    return copy_into_pool(from, &target_[1], 0, GetParam()) == crc32c(from);
+    return copy_into_pool(from, &target_[1], {}, GetParam()) == Checksum::of(from);
   }));
 }
 

@@ -155,7 +155,7 @@ WorkerRequest nonsense(Random& random) {
     case 1:
       return Reserve{id, deadline, std::vector(count, number)};
     case 2: {
-      const FilledSlot slot{SlotId{number}, key, 0, {uint16_t(random.next()), uint16_t(number)}};
+      const FilledSlot slot{SlotId{number}, key, {}, {uint16_t(random.next()), uint16_t(number)}};
       return Commit{id, deadline, false, random.below(2) == 0, std::vector(count, slot)};
     }
     case 3:

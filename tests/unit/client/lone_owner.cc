@@ -113,6 +113,17 @@ void LoneOwner::on_request(WorkerId worker, const WorkerRequest& request) {
   }
 }
 
+std::vector<SlotId> LoneOwner::slots_reserved_by(WorkerId worker) {
+  const std::lock_guard lock(mutex_);
+  std::vector<SlotId> slots;
+  for (uint32_t slot = 0; slot < cells_.size(); ++slot) {
+    if (cells_[slot].reserved_by == worker) {
+      slots.push_back(SlotId{slot});
+    }
+  }
+  return slots;
+}
+
 void LoneOwner::on_worker_gone(WorkerId worker) {
   const std::lock_guard lock(mutex_);
   std::erase_if(held_back_, [&](const auto& held) { return held.first == worker; });
@@ -139,8 +150,8 @@ void LoneOwner::handle(WorkerId worker, const Read& read) {
       result.status = ReadStatus::kOverBudget;
     } else {
       result = {cells_[raw(value->second)].status, value->second, extent_of(value->second),
-                cells_[raw(value->second)].checksum};
-      pool_->lend(worker, result.slot);
+                cells_[raw(value->second)].checksum.castagnoli};
+      pool_->lend(worker, result.slot, cells_[raw(result.slot)].checksum);
     }
   }
   gateway_->reply(worker, done);
@@ -175,7 +186,7 @@ void LoneOwner::handle(WorkerId worker, const Commit& commit) {
   WriteDone done{commit.id};
   for (const FilledSlot& filled : commit.slots) {
     if (!take_back(worker, filled.slot) ||
-        crc32c(pool_->bytes(extent_of(filled.slot))) != filled.checksum) {
+        !Checksum::of(pool_->bytes(extent_of(filled.slot))).matches(filled.checksum)) {
       done.outcomes.push_back(WriteOutcome::kNoRoomElsewhere);
     } else if (commit.if_absent && values_.contains(filled.key)) {
       done.outcomes.push_back(WriteOutcome::kAlreadyThere);
@@ -204,8 +215,8 @@ void LoneOwner::handle(WorkerId worker, const Erase& erase) {
 void LoneOwner::handle(WorkerId /*worker*/, const Damaged& damaged) {
   const auto is_it = [&](const auto& value) { return value.second == damaged.slot; };
   if (const auto value = std::ranges::find_if(values_, is_it);
-      value != values_.end() &&
-      crc32c(pool_->bytes(extent_of(damaged.slot))) != cells_[raw(damaged.slot)].checksum) {
+      value != values_.end() && !Checksum::of(pool_->bytes(extent_of(damaged.slot)))
+                                     .matches(cells_[raw(damaged.slot)].checksum)) {
     end_value(Digest(value->first));
   }
 }
@@ -244,7 +255,7 @@ void LoneOwner::set_value(const Digest& key, SlotId slot) {
   end_value(key);
   values_[key] = slot;
   cells_[raw(slot)].has_value = true;
-  cells_[raw(slot)].checksum = crc32c(pool_->bytes(extent_of(slot)));
+  cells_[raw(slot)].checksum = Checksum::of(pool_->bytes(extent_of(slot)));
   pool_->publish({key, slot, extent_of(slot), kEpoch, cells_[raw(slot)].checksum});
 }
 

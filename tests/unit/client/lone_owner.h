@@ -48,11 +48,12 @@ class LoneOwner final : private owner::GatewayEvents {
     uint32_t size = 0;
     WorkerId reserved_by{};
     bool has_value = false;
-    uint32_t checksum = 0;
+    Checksum checksum;
     protocol::ReadStatus status = protocol::ReadStatus::kFetched;
   };
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
+  std::vector<SlotId> slots_reserved_by(WorkerId worker) override;
   void on_worker_gone(WorkerId worker) override;
 
   void handle(WorkerId worker, const protocol::Read& read);

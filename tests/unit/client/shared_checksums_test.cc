@@ -12,13 +12,13 @@ using testing::ElementsAre;
 
 class SharedChecksumsTest : public testing::Test {
  protected:
-  std::optional<uint32_t> take(Timeout timeout = 1h) {
+  std::optional<Checksum> take(Timeout timeout = 1h) {
     Deadline deadline(timeout);
     return checksums_.take(std::array{ByteSpan(value_)}, deadline).at(0);
   }
 
   // Runs `handler` in the midst of a pass, as a signal's would be.
-  std::optional<uint32_t> take_with(const std::function<void()>& handler) {
+  std::optional<Checksum> take_with(const std::function<void()>& handler) {
     bool has_run = false;
     const Interruptible interruptible([&] {
       if (!std::exchange(has_run, true)) {
@@ -42,25 +42,26 @@ TEST_F(SharedChecksumsTest, GivesEachValueItsOwn) {
   const ByteSpan whole(value_);
   Deadline deadline(0s);
   EXPECT_THAT(checksums_.take(std::array{whole, whole.first(0), whole.first(7), whole}, deadline),
-              ElementsAre(crc32c(whole), 0, crc32c(whole.first(7)), crc32c(whole)));
+              ElementsAre(Checksum::of(whole), Checksum(), Checksum::of(whole.first(7)),
+                          Checksum::of(whole)));
 }
 
 TEST_F(SharedChecksumsTest, NoneTakesAPassThatBeganBeforeItCame) {
   take_with([&] {
-    EXPECT_EQ(take(), crc32c(value_));
+    EXPECT_EQ(take(), Checksum::of(value_));
     value_[0] = std::byte{2};
-    EXPECT_EQ(take(), crc32c(value_));
+    EXPECT_EQ(take(), Checksum::of(value_));
   });
 }
 
 TEST_F(SharedChecksumsTest, APassThatIsThrownOutOfLeavesNoResult) {
   EXPECT_THROW(take_with([] { throw std::runtime_error("interrupted"); }), std::runtime_error);
-  EXPECT_EQ(take(), crc32c(value_));
+  EXPECT_EQ(take(), Checksum::of(value_));
 }
 
 TEST_F(SharedChecksumsTest, ACrowdGetsTheRightOne) {
   value_.resize(8 * kMiB, std::byte{3});
-  const uint32_t expected = crc32c(value_);
+  const Checksum expected = Checksum::of(value_);
   std::vector<std::jthread> crowd;
   while (crowd.size() < 16) {
     crowd.emplace_back([&] {

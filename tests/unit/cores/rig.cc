@@ -124,7 +124,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void show_save_wait(Duration wait) override { save_wait = wait; }
   void show_cleared(const pool::ClearedIds& ids) override { annex->show_cleared(ids); }
-  void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
+  void lend(WorkerId /*worker*/, SlotId slot, Checksum /*checksum*/) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
     return leases.contains(slot);

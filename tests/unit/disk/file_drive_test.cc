@@ -61,7 +61,7 @@ TEST_F(ValuesOnDisk, AreToldFromOthersWithTheSameChecksum) {
     copy_bytes(encode(crc32c(bytes.first(996))), &bytes[996]);
     EXPECT_EQ(write(rows.emplace_back(row_of(0, place, {{0, 1}})), place), DiskResult::kDone);
   }
-  ASSERT_EQ(rows[0].value.checksum, rows[1].value.checksum);
+  ASSERT_EQ(rows[0].value.checksum.castagnoli, rows[1].value.checksum.castagnoli);
   EXPECT_EQ(read(rows[0]), DiskResult::kMismatch);
   EXPECT_EQ(read(rows[1]), DiskResult::kDone);
 }

@@ -45,7 +45,7 @@ std::vector<uint32_t> ScratchDrive::rows_found() {
 
 DiskRow ScratchDrive::row_of(uint32_t id, Extent from, const PageRuns& runs) {
   return {.id = DiskRowId{id},
-          .value = {{id, id}, {Incarnation{1}, id}, from.size, crc32c(pool_bytes(from))},
+          .value = {{id, id}, {Incarnation{1}, id}, from.size, Checksum::of(pool_bytes(from))},
           .runs = runs};
 }
 

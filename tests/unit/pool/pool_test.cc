@@ -82,14 +82,26 @@ TEST_F(PoolTest, OnlyAWriteLeaseOutlastsItsWorker) {
   leases_.open_view(kViewed);
   leases_.open_write(kSlot);
   leases_.close_write(kSlot);
-  EXPECT_FALSE(leases_.keep_only_writes());
+  EXPECT_FALSE(leases_.keep_only_writes({}));
 
   leases_.open_write(kSlot);
   leases_.close();
   EXPECT_TRUE(pool_->is_leased(kSlot));
-  EXPECT_TRUE(leases_.keep_only_writes());
+  EXPECT_TRUE(leases_.keep_only_writes({}));
   EXPECT_TRUE(pool_->is_leased(kSlot));
   EXPECT_FALSE(pool_->is_leased(kViewed));
+}
+
+TEST_F(PoolTest, AnyRoomOfAWorkerThatTakesNoWriteLeasesOutlastsIt) {
+  ASSERT_TRUE(leases_.arrive());
+  EXPECT_TRUE(leases_.keep_only_writes(std::array{kSlot}));
+  EXPECT_TRUE(pool_->is_leased(kSlot));
+}
+
+TEST_F(PoolTest, ARoomThatIsKnownToBeCopiedDoesNot) {
+  leases_.promise_write_leases();
+  ASSERT_TRUE(leases_.arrive());
+  EXPECT_FALSE(leases_.keep_only_writes(std::array{kSlot}));
 }
 
 TEST_F(PoolTest, AKeptPoolGrowsIntoAnotherSegmentAndLeavesFormerViewsAlone) {
@@ -117,8 +129,8 @@ TEST_F(PoolTest, ALeaseOutlastsItsEntry) {
 }
 
 TEST_F(PoolTest, ALoanIsALeaseUntilTheWorkerIsRemoved) {
-  pool_->lend(kWorker, kSlot);
-  pool_->lend(kWorker, kSlot);
+  pool_->lend(kWorker, kSlot, {});
+  pool_->lend(kWorker, kSlot, {});
   EXPECT_TRUE(leases_.open_view(kSlot));
   EXPECT_TRUE(leases_.close_view(kSlot));
   EXPECT_TRUE(pool_->is_leased(kSlot));

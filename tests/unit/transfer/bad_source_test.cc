@@ -30,7 +30,7 @@ class BadSourceTest : public testing::Test {
   }
 
   const Bytes content_ = Bytes(100'000, std::byte{7});
-  const protocol::Value value_{.size = 100'000, .checksum = crc32c(content_)};
+  const protocol::Value value_{.size = 100'000, .checksum = Checksum::of(content_)};
   std::pair<Fd, Peer> source_ = listen_as_new_peer();
   TestOwner receiver_{{.lease = kForever}};
 };

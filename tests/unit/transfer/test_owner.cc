@@ -66,7 +66,7 @@ protocol::Value TestOwner::store(uint32_t size) {
   }
   const WriteId id{peer_.incarnation, ++last_id_};
   state_.values[id] = extent;
-  return {{random.next(), random.next()}, id, size, crc32c(content)};
+  return {{random.next(), random.next()}, id, size, Checksum::of(content)};
 }
 
 void TestOwner::delay(const protocol::Value& value) {

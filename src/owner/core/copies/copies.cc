@@ -21,6 +21,13 @@ BlockState state_of(const Copy& copy) {
   return copy.role == Role::kPending ? BlockState::kPending : BlockState::kCached;
 }
 
+WorkerId filler_of(const Copy& copy) {
+  if (!copy.whole) {
+    return copy.filler;
+  }
+  return copy.was_filled_in_place ? kAnyDevice : kNoFiller;
+}
+
 // A good saved copy ends only with its value, on which nobody counts any more.
 bool is_given_up(const Copy& copy) {
   return copy.role == Role::kCached ||
@@ -95,12 +102,13 @@ void Copies::restore(std::span<const CopyTable::Entry> entries,
     }
     Copy& copy = copies_[raw(slot)];
     copy.in_use = true;
-    copy.value = {row.key, row.value, row.size, row.checksum};
+    copy.value = {row.key, row.value, row.size, {row.checksum}};
     copy.role = Role::kPending;
     copy.extent = {row.offset, row.size};
     copy.ended = row.value == WriteId{};
     copy.pinned = row.is_pinned;
     copy.filler = row.filler;
+    copy.was_filled_in_place = row.filler == kAnyDevice;
     copy.kept = age;
     copy.block_state = state_of(copy);
     const uint64_t next = index + 1 < entries.size() ? entries[index + 1].row.offset : UINT64_MAX;
@@ -200,6 +208,7 @@ void Copies::refresh(Copy& copy) {
 }
 
 void Copies::apply_record(Copy& copy, const protocol::Record& record, bool granted) {
+  copy.value.checksum.complete_from(record.value.checksum);
   copy.holders = record.holders;
   copy.generation = *record.generation;
   if (is_cleared(copy)) {
@@ -409,14 +418,14 @@ bool Copies::is_leased(SlotId slot) const {
 
 void Copies::write_row(const Copy& copy) {
   Row row{.offset = copy.extent->offset,
-          .filler = copy.filler,
+          .filler = filler_of(copy),
           .size = copy.extent->size,
           .is_being_sent = copy.sends > 0};
   const bool has_ended = copy.ended && enforced(Safeguard::kClearEndedRows);
   if ((copy.whole || copy.kept) && copy.role != Role::kCached && !has_ended) {
     row.key = copy.value.key;
     row.value = copy.value.id;
-    row.checksum = copy.value.checksum;
+    row.checksum = copy.value.checksum.castagnoli;
     row.is_pinned = copy.pinned;
   }
   context_.table.set_row(copy.slot, row);

@@ -17,6 +17,10 @@
 
 namespace poolkv::owner {
 
+// What a row has for its filler once its value is whole. An owner of release 0.2 always left zero.
+inline constexpr WorkerId kAnyDevice{};
+inline constexpr WorkerId kNoFiller{UINT64_MAX};
+
 // A slot that has room in the pool.
 struct Row {
   Digest key;
@@ -24,7 +28,7 @@ struct Row {
   uint64_t offset = 0;
   WorkerId filler{};  // Who may still write there.
   uint32_t size = 0;
-  uint32_t checksum = 0;
+  uint32_t checksum = 0;  // Its first half. An heir learns the other from the record.
   bool is_pinned = false;
   bool is_being_sent = false;
 

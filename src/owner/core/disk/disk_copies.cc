@@ -130,6 +130,7 @@ void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoc
     }
     return;
   }
+  copy->row.value.checksum.complete_from(record.value.checksum);
   copy->holders = record.holders;
   add_to_total(*copy, -1);
   copy->row.is_pinned = record.pinned;

@@ -38,7 +38,8 @@ struct DiskCopy {
   // Its row may come from a file, so more than the id must agree.
   bool is_of(const protocol::Value& value) const {
     const auto& [key, id, size, checksum] = row.value;
-    return key == value.key && id == value.id && size == value.size && checksum == value.checksum;
+    return key == value.key && id == value.id && size == value.size &&
+           checksum.castagnoli == value.checksum.castagnoli;
   }
   bool is_found() const { return stage == DiskStage::kFound; }
   uint32_t pages() const { return disk_pages_for(row.value.size); }

@@ -567,8 +567,8 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   ++reads.hits;
   copies_.note_read(*item.copy, !item.asked);
   item.copy->is_awaited = false;
-  context_.shared_index.lend(worker, item.copy->slot);
-  return {item.status, item.copy->slot, *item.copy->extent, item.copy->value.checksum};
+  context_.shared_index.lend(worker, item.copy->slot, item.copy->value.checksum);
+  return {item.status, item.copy->slot, *item.copy->extent, item.copy->value.checksum.castagnoli};
 }
 
 }  // namespace poolkv::owner

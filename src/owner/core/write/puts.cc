@@ -48,9 +48,9 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
       receipts[index].answer(WriteOutcome::kOverloaded);
       continue;
     }
+    copy->was_filled_in_place = *filled.was_in_place;
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
-    copy->was_filled_in_place = *filled.was_in_place;
     Put& put = add({.copy = copy,
                     .share = credits_.of(worker).take_to_send(copy->value.size),
                     .claim = std::move(claim),

@@ -151,6 +151,18 @@ Reservations::Taken Reservations::take(WorkerId id, SlotId slot) {
   return {entry.mapped().copy, std::move(entry.mapped().stake.claim)};
 }
 
+std::vector<SlotId> Reservations::slots_of(WorkerId id) const {
+  std::vector<SlotId> slots;
+  if (const auto worker = workers_.find(id); worker != workers_.end()) {
+    for (const auto& [slot_id, slot] : worker->second.slots) {
+      if (slot.copy->extent) {
+        slots.push_back(slot_id);
+      }
+    }
+  }
+  return slots;
+}
+
 void Reservations::on_worker_gone(WorkerId id) {
   workers_.erase(id);
 }
