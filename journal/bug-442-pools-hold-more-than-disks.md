@@ -12,3 +12,5 @@ The tester's second case still ran for minutes, since a disk that lacked rows fr
 
 **The cost.** Those values end, where an operator could have started an owner for them. A copy that is given up alone is told as a `bad_copy` event.
 Pins that fit no disk still keep their last holder.
+
+The fix had [a bug of its own](bug-645-a-restart-passes-for-a-shutdown.md).

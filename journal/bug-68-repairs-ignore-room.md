@@ -20,9 +20,9 @@ They used to be neighbours in the roster, which in a rolling restart are all ful
 
 An empty owner that can fetch nothing would now draw nearly every order. So one that fails an order is seldom chosen for a while.
 
-**Tests.** `test_a_rolling_restart_of_a_half_empty_fleet_ends_and_evicts_nothing` and `test_an_empty_owner_that_can_fetch_nothing_does_not_draw_every_repair`.
+**Tests.** `test_a_rolling_restart_ends_and_evicts_nothing` and `test_an_empty_owner_that_can_fetch_nothing_does_not_draw_every_repair`.
 
 **The cost.** A renewal has two more fields. In a small, full fleet, an owner that has just restarted takes nearly all repairs, so its link bounds their speed. That was not measured.
-Beyond about 70%, or with few owners, a restart still evicts: the others have too little room for one owner's values.
+Beyond about 70%, or with few owners, a restart still evicted, which was [bug K3](bug-K3-drains-evict.md).
 
 **Not chosen.** Always taking the emptiest. Room is up to 200 ms old, and every shard would fill the same owner.

@@ -31,9 +31,11 @@ takes longer than that to move passes for such a one, and then all move together
 The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`,
 and for the unpinned values `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` and `Space.CountsUnpinnedValuesTooAmongThoseThatADrainMustMove`.
 
-**What is left.** If a second owner stands still meanwhile, in a fleet that is 70% pinned, its copies count as missing too. They take the room of those that only it could have given, and once it is back
-no owner can go. Nobody knows beforehand that it will be back. The mend would be to move copies back to owners that are stopping, which take none, and has not been tried. Nothing is lost, and one more
-machine takes the missing copies. `test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a_while` is expected to fail.
+**When all are stuck.** If a second owner stood still meanwhile, in a fleet that was 70% pinned, its copies took the successor's room, and no owner could go. With R = 1 none ever could.
+The room was there, but in the pools of stopping owners, which took no copies. Now one whose time is over, and whose copies have not moved for ten seconds, says that it is *stuck*.
+The leaders then give the last copies of the oldest such owner to the others. It must be the oldest, since that can count on all the rest. They wait while an owner that has gone is expected back, whose room would cost no eviction.
+The tests are `test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a_while`, `test_with_one_copy_owners_that_are_stopped_at_once_make_way_for_each_other` and `DeparturesTest.OwnersThatAreStuckMakeWayForTheOldest`.
+It needs format 12. A whole fleet without disks that is stopped and left alone now shrinks by an owner a minute, and evicts as drains in turn would. If the others cannot hold the oldest's pins, it still takes one more machine.
 
 **Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.
 Draining the oldest owner first: it may be too large for the added machine, while another would fit.

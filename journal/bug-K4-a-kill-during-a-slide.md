@@ -1,4 +1,4 @@
-# Bug K4: a kill during a slide lost the copy (partly open)
+# Bug K4: a kill during a slide lost the copy, and a deleted socket the pool
 
 **How it showed.** A review of the known issues: "repaired from the other copies" fails with one copy, or if all holders crash.
 
@@ -8,4 +8,7 @@
 
 **Test.** `AKillAtAnyInstructionOfASlideLeavesItsBlockWhole`.
 
-**What remains.** A keeper makes a deleted socket again within half a second. An owner that starts before then finds no keeper, and replaces the pool. To wait would delay every start without a keeper, and an abstract socket does not reach from one pod to another. Test: `test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing`.
+**A deleted socket.** A keeper makes it again within half a second. An owner that started before then found no keeper, and replaced the pool. To wait always would delay every start without a keeper, and an abstract socket does not reach from one pod to another.
+So a keeper now locks a byte of the socket's folder, and an owner that sees that lock waits for it, for up to 20 s. The test is `test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing`.
+
+A keeper of 0.2 holds no lock. Whoever can read the folder can delay the start of an owner without a keeper by those 20 s. If the whole folder is deleted, the pool is not kept, as its metric says.

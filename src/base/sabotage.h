@@ -138,6 +138,11 @@ enum class Safeguard {
   kAwaitUnreadDisk,      // A disk that cannot be read may still have last copies.
   kWriteOutBeforeGoing,  // An owner leaves its values to its disk only when they are all there,
   kMovePinsAtShutdown,   // and its pins only if no other machine takes them.
+  // What stops and repairs may cost the others.
+  kExpectStoppedBack,  // Nothing is evicted for a spare copy of an owner that may be restarting.
+  kCrowdOnlyToEnd,     // No drain fills pools with pins unless it can end.
+  kMakeWayWhenStuck,   // Owners that cannot stop take the last copies of the oldest.
+  kRepairInTurns,      // A source sends few repairs at once.
   // Clears.
   kFreshClear,              // A clear counts only one that the root has committed after it began,
   kAwaitEveryShard,         // and is acknowledged only once it holds in every shard.

@@ -1,4 +1,4 @@
-add_library(poolkv_keeper STATIC deposit.cc messages.cc)
+add_library(poolkv_keeper STATIC deposit.cc messages.cc presence.cc)
 target_link_libraries(poolkv_keeper PUBLIC poolkv_pool)
 
 add_executable(poolkv-keeper main.cc)

@@ -5,8 +5,11 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <thread>
 
+#include "base/clock.h"
 #include "base/codec.h"
+#include "keeper/presence.h"
 #include "pool/handover.h"
 
 namespace poolkv::keeper {
@@ -34,10 +37,19 @@ bool is_own_or_roots(const Fd& socket) {
 
 Result<Deposit> Deposit::open(std::string path) {
   Deposit deposit(std::move(path));
-  if (const Result<> fetched = deposit.connect() ? deposit.fetch() : Result<>(); !fetched) {
+  if (const Result<> fetched = deposit.await_keeper() ? deposit.fetch() : Result<>(); !fetched) {
     return fetched.error();
   }
   return deposit;
+}
+
+// Whoever can read the folder can feign a presence, so it only delays the start.
+bool Deposit::await_keeper() {
+  const Time deadline = Clock::now() + kMillisecondsForAnswer * 1ms;
+  while (!connect() && is_present(path_) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+  return has_keeper();
 }
 
 bool Deposit::connect() {

@@ -17,7 +17,7 @@ class Deposit {
  public:
   using Receipt = std::atomic<uint64_t>;
 
-  // Takes over what the keeper at `path` holds, if one listens there.
+  // Takes over what the keeper at `path` holds, if one runs.
   static Result<Deposit> open(std::string path);
 
   const Parcels& parcels() const { return parcels_; }
@@ -38,6 +38,7 @@ class Deposit {
  private:
   explicit Deposit(std::string path) : path_(std::move(path)) {}
 
+  bool await_keeper();
   bool connect();
   Result<> fetch();
   void send_all_again();

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "keeper/messages.h"
+#include "keeper/presence.h"
 #include "net/io/timer.h"
 #include "owner/ipc/unix_listener.h"
 #include "service/daemon.h"
@@ -61,6 +62,7 @@ class Keeper {
         loop_.unwatch(door_->socket().get());
       }
       door_ = *std::move(door);
+      presence_ = show_presence(path_);  // The folder may be new too.
       if (awaits_owner) {
         await_owner();
       }
@@ -134,6 +136,7 @@ class Keeper {
   std::optional<Parcels::iterator> next_;  // While they are being handed over.
   bool has_handed_over_ = false;           // The owner has all of them.
   bool is_leaving_ = false;
+  Fd presence_ = show_presence(path_);
   Door door_;  // It closes first, so that an owner that is hung up on does not come back.
 };
 

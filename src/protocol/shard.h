@@ -205,8 +205,16 @@ struct Repair {
   Record record;
   Incarnation replaces{};
   bool is_missing = true;  // Otherwise that holder still has its copy.
-  // Only if that holder stays, and is being relieved of pins: decline rather than go beyond this.
+  // If the copy is not urgent: decline rather than go beyond this,
   Percent most_pinned = kAll;
+  HintSince<Format::k12, bool> must_not_evict;  // or rather than evict for it.
+};
+
+// To a stopping owner: none of its copies in this shard has anywhere to go for now.
+struct NoMoreMoves {
+  static constexpr Format kSince = Format::k12;
+
+  bool is_only_of_pins = false;  // The leader takes the rest to be left to the owner's disk.
 };
 
 // The HoldingSums of the records that name this owner. It is also a grant on each of those that the
@@ -237,7 +245,7 @@ struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Spared, Unsettled, Holdings, Cleared, Touches>
+               Repair, Touch, Spared, Unsettled, Holdings, Cleared, Touches, NoMoreMoves>
       body;
 };
 

@@ -35,7 +35,8 @@ struct Pull {
   // If longer, it holds once the source has given a sign of life, and while its link is opened.
   Duration patience_if_busy{};
   Incarnation reader{};         // This owner.
-  bool is_from_quorum = false;  // See Route.
+  bool is_from_quorum = false;  // For these two, see Route.
+  bool is_for_repair = false;
 };
 
 enum class PullResult : uint8_t {
@@ -67,6 +68,7 @@ struct Route {
   bool is_from_quorum = false;  // A quorum read sent it here, and not a leader, which sends few.
   Since<Format::k11, Delivery> delivery;
   HintSince<Format::k11, bool> is_for_a_holder;  // A save or a repair wants it, and no reader.
+  HintSince<Format::k12, bool> is_for_repair;    // It can wait for its turn.
 };
 
 // A stretch of a value.
@@ -90,7 +92,8 @@ inline Route route_of(const Pull& pull) {
           .size = pull.value.size,
           .reader = pull.reader,
           .is_from_quorum = pull.is_from_quorum,
-          .is_for_a_holder = pull.urgency >= Urgency::kSave};
+          .is_for_a_holder = pull.urgency >= Urgency::kSave,
+          .is_for_repair = pull.is_for_repair};
 }
 
 // No call blocks, and none calls TransportEvents before it returns.

@@ -51,6 +51,7 @@ add_library(poolkv_owner_core STATIC
   read/reader_cap.cc
   read/reads.cc
   read/recent_keys.cc
+  read/repair_turns.cc
   read/sender.cc
   reclaim/claims.cc
   reclaim/kept_disk.cc

@@ -135,7 +135,11 @@ std::optional<Pulled> Puller::on_piece_ended(PullLink& link, const Piece& piece,
   const Time connected = link.is_connecting() ? Clock::now() : link.first_heard();
   progress.connecting = std::max(progress.connecting, connected - progress.started);
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
-  owed_dones_.push_back({std::move(*own), Clock::now()});
+  if (progress.pull.is_for_repair && link.bytes_awaited() == 0) {
+    to_flush_.push_back(std::move(*own));  // Its Done gives another repair its turn.
+  } else {
+    owed_dones_.push_back({std::move(*own), Clock::now()});
+  }
   progress.links.erase(own);
   if (result != PullResult::kComplete) {
     abandon(progress, result);

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -102,3 +103,21 @@ def test_a_drain_takes_the_place_of_a_holder_that_has_shut_down(start_cluster: S
     wait_until(lambda: not leaver.is_running(), "it has ended", patience=40)
     assert not leaver.exit_status()
     assert contents(target, ["key"]) == {"key": b"value"}
+
+
+def test_an_owner_that_restarts_is_not_taken_for_a_fleet_that_stops(start_cluster: Start) -> None:
+    flags = ("--shards", 2, "--disk", "1MiB")
+    fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, flags=flags)
+    leaver, restarting = fleet.owners
+    values = {f"{number}": payload(number, 2 * MIB) for number in range(4)}
+    with fleet.connect(0) as store:
+        for key, value in values.items():
+            put_eventually(store, key, value)
+    wait_until(lambda: metric(restarting, "pool_kept"), "its pool is kept")
+    restarting.stop_for_restart()
+    os.kill(leaver.pid, signal.SIGTERM)
+    time.sleep(3)
+    restarting.restart()
+    assert not leaver.exit_status()
+    boot([leaver])
+    assert contents(restarting, values) == values

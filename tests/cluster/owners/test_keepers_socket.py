@@ -1,13 +1,12 @@
 """An owner finds its keeper only by a path, which somebody may delete."""
 
+import time
 from pathlib import Path
 
 from harness import metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, contents
 
 
-@known_bug("K4")
 def test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing(start_cluster: Start) -> None:
     fleet = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32)
     owner = fleet.owners[0]
@@ -18,7 +17,6 @@ def test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing(start_clust
     with fleet.keepers[0].paused():
         Path(fleet.keepers[0].socket).unlink()
         owner.crash()
-        owner.restart([*owner.argv, "--log-level", "info"])
-        wait_until(lambda: "no keeper listens" in owner.log(), "it has looked for its keeper")
-    with promise():
-        assert contents(owner, ["key"]) == {"key": b"value"}
+        owner.restart()
+        time.sleep(2)  # Long enough to look for its keeper, and to begin without one.
+    assert contents(owner, ["key"]) == {"key": b"value"}

@@ -1,14 +1,12 @@
-"""Bug 502: owners that repair from one slow holder crowd each other out, and none ever finishes."""
+"""Bug 502: owners that repair from one slow holder take turns, or none would ever finish."""
 
 from harness import MIB, payload, put_eventually, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise
 from network import throttled_toward
 
 MASTERS = masters_at("a")
 
 
-@known_bug(502, by_a_race=True)
 def test_pins_are_repaired_from_a_holder_behind_a_slow_link(hosts):
     """With one spare owner it takes 21 s, of which the link needs 17."""
     hosts.found(MASTERS)
@@ -29,5 +27,4 @@ def test_pins_are_repaired_from_a_holder_behind_a_slow_link(hosts):
 
     with throttled_toward(slow.address, "100mbit", "src"):
         lost.kill()
-        with promise():
-            wait_until(are_repaired, "every value has two copies again")
+        wait_until(are_repaired, "every value has two copies again")

@@ -1,15 +1,14 @@
-"""Bugs 68, 70 and 104: repairs go where there is room, and leave no owner crowded with pins."""
+"""Bugs 68, 70, 104 and K3: repairs go where there is room, and crowd no owner with pins."""
 
 import os
 import signal
+import time
 from contextlib import contextmanager
 
 import pytest
 
-import poolkv
 from harness import KIB, MIB, PATIENCE, Node, payload, put_eventually, read, wait_until
-from hosts import masters_at
-from known_bugs import known_bug, promise
+from hosts import Hosts, masters_at
 from network import dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -33,11 +32,13 @@ def fill(hosts, owners, share, pin=False):
     return values
 
 
-@pytest.mark.parametrize("pin", [False, True])
-def test_a_rolling_restart_of_a_half_empty_fleet_ends_and_evicts_nothing(hosts, pin):
+@pytest.mark.parametrize(
+    ("count", "share", "pin"), [(8, 0.5, False), (8, 0.5, True), (8, 0.85, False), (3, 0.85, False)]
+)
+def test_a_rolling_restart_ends_and_evicts_nothing(hosts, count, share, pin):
     hosts.found(MASTERS, "--shards", 6)
-    owners = start_owners(hosts, range(8))
-    values = fill(hosts, owners, 0.5, pin)
+    owners = start_owners(hosts, range(count))
+    values = fill(hosts, owners, share, pin)
     for owner in owners:
         owner.terminate()
         owner.restart()
@@ -64,13 +65,13 @@ def pinned_shares(hosts):
 
 
 @contextmanager
-def stopped(owner):
-    owner.terminate()
+def killed(owner):
+    owner.kill()
     yield
     owner.restart()
 
 
-@pytest.mark.parametrize("away", [stopped, Node.paused])
+@pytest.mark.parametrize("away", [killed, Node.paused])
 def test_pins_spread_again_when_an_owner_is_back(hosts, away):
     hosts.found(MASTERS, "--shards", 6)
     owners = [
@@ -89,18 +90,44 @@ def test_pins_spread_again_when_an_owner_is_back(hosts, away):
     assert not [key for key, value in values.items() if read(store, key) != value]
 
 
-@known_bug(70)
-def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts):
+def await_last_move(hosts: Hosts) -> None:
+    def is_over() -> bool:
+        before = pinned_shares(hosts)
+        time.sleep(1)
+        return sum(share > 0.75 for share in before) >= 2 and before == pinned_shares(hosts)
+
+    wait_until(is_over, "no more pins move")
+
+
+def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts: Hosts) -> None:
     hosts.found(MASTERS, "--shards", 6)
     owners = start_owners(hosts, range(3))
     fill(hosts, owners, 0.7, pin=True)
+    store = hosts.connect(owners[1])
     os.kill(owners[0].pid, signal.SIGTERM)
-    wait_until(lambda: sum(share > 0.95 for share in pinned_shares(hosts)) == 2, "two are full")
-    with promise():
-        try:
-            hosts.connect(owners[1]).put("key", payload(0, 4 * MIB))
-        except poolkv.Refused as refusal:
-            raise AssertionError(refusal) from refusal
+    await_last_move(hosts)
+    put_eventually(store, "while it stops", payload(0, 4 * MIB))
+    assert owners[0].exit_status() == 0
+    time.sleep(5)  # Repairs have begun.
+    put_eventually(store, "while it is away", payload(1, 4 * MIB))
+
+
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_a_drain_that_cannot_end_leaves_room_for_puts(hosts: Hosts, replicas: int) -> None:
+    hosts.found(MASTERS, "--shards", 6, "--replicas", replicas)
+    owners = start_owners(hosts, range(3))
+    fill(hosts, owners, 0.7 * 2 / replicas, pin=True)
+    assert hosts.tool(MASTERS, "drain", owners[0].name, "--timeout", "3s").returncode != 0
+    await_last_move(hosts)
+    put_eventually(hosts.connect(owners[1]), "key", payload(0, 4 * MIB))
+
+
+def test_an_ordered_drain_takes_all_the_room_that_it_needs(hosts: Hosts) -> None:
+    hosts.found(MASTERS, "--shards", 6)
+    owners = start_owners(hosts, range(3))
+    fill(hosts, owners, 0.6, pin=True)
+    done = hosts.tool(MASTERS, "drain", owners[0].name, "--timeout", "40s")
+    assert done.returncode == 0, done.stderr
 
 
 def test_a_new_owner_takes_a_drain_though_some_values_are_beyond_repair(hosts):

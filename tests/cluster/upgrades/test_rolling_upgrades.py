@@ -26,8 +26,7 @@ from harness import (
     spoil,
     wait_until,
 )
-from hosts import masters_at
-from known_bugs import known_bug, promise
+from hosts import Hosts, masters_at
 from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -356,7 +355,6 @@ def test_owners_that_are_stopped_at_once_come_back_though_their_shard_has_many_p
             owner.kill()
 
 
-@known_bug(86, by_a_race=True)
 def test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a_while(hosts):
     owners = start_fleet(hosts, owners=6)
     pin_values(hosts, owners, count=2150, size=64 * KIB)
@@ -370,11 +368,22 @@ def test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a
         with second.paused():
             first.restart()
             time.sleep(8)
-        with promise():
-            replace_as_they_end([second, *rest], 30)
+        replace_as_they_end([second, *rest], 30)
     finally:
         for owner in owners:
             owner.kill()
+
+
+def test_with_one_copy_owners_that_are_stopped_at_once_make_way_for_each_other(
+    hosts: Hosts,
+) -> None:
+    owners = start_fleet(hosts, owners=4, replicas=1)
+    values = pin_values(hosts, owners, count=460, size=256 * KIB)
+    with dropping(*DATA_LINKS):  # Or the first to stop could move all its values.
+        stop_together(owners)
+        wait_until(lambda: all(map(has_decided, owners)), "all have decided")
+    replace_as_they_end(owners)
+    assert not lost(hosts, owners[0], values)
 
 
 def test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once(hosts):

@@ -86,6 +86,7 @@ class Rig:
     def require_health(self):
         if self._lost_machines or self._damaged_disks:
             raise Unsuitable
+        self._drop_ballast()
         self.cluster.await_health()
 
     def await_disks(self):
@@ -180,11 +181,15 @@ class Rig:
         audit.await_service(store)
         audit.read(store, STEADY + self.random.sample(COLD, 200))
 
-    def await_recovery(self):
+    def _drop_ballast(self) -> None:
+        """No fleet is healthy while pins fill its pools."""
         if self.has_ballast:
             self.cluster.await_leaders()
             audit.delete(self.stores[0], BALLAST)
             self.has_ballast = False
+
+    def await_recovery(self):
+        self._drop_ballast()
         self.cluster.await_health(self.reclaims_disks)
         self.log.write("repaired")
         self.cluster.tool.count_events(self.log)

@@ -66,5 +66,26 @@ TEST_F(RepairsTest, AnOwnerHasSixteenOrdersFromAShardAtOnce) {
   EXPECT_EQ(repaired().size(), 16);
 }
 
+TEST_F(RepairsTest, ASourceSendsToFewTargetsAtOnceAndNoValueTwice) {
+  constexpr uint32_t kSize = 256 * kKiB;
+  for (uint64_t number = 1; number <= 12; ++number) {
+    put(number, kSize);
+  }
+  const uint64_t before = rig_.serves();
+  const transfer::Peer source{rig_.owner(0).report(rig_.now()).incarnation};
+  Incarnation target{100};
+  for (const owner::Copy& copy : rig_.owner(0).copies().by_slot()) {
+    for (int orders = 0; orders < 2 && copy.value.size == kSize; ++orders) {
+      target = successor(target);
+      rig_.ask(
+          0, transfer::route_of(
+                 {.source = source, .value = copy.value, .reader = target, .is_for_repair = true}));
+    }
+  }
+  EXPECT_EQ(rig_.serves() - before, 8);
+  rig_.pass(3s);
+  EXPECT_EQ(rig_.serves() - before, 12);
+}
+
 }  // namespace
 }  // namespace poolkv

@@ -119,6 +119,12 @@ bool FleetState::would_change(const protocol::NamespaceRequest& request) const {
          std::max(space->cleared_at, *space->made_at) <= request.cleared_after;
 }
 
+bool FleetState::is_leaving(Incarnation owner) const {
+  const std::lock_guard lock(mutex_);
+  const Member* member = find(owner);
+  return member != nullptr && member->leaving;
+}
+
 std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
   const std::lock_guard lock(mutex_);
   if (ahead_) {

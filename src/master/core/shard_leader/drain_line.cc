@@ -12,12 +12,18 @@ constexpr Duration kStuckAfter = 10s;
 
 void DrainLine::review(const Roster& roster, Time now) {
   waiting_.clear();
+  hopeless_.clear();
   const std::vector<Drain> drains = drains_in_order(roster);
+  const uint64_t room = drains.empty() ? 0 : room_for_pins(roster);
+  for (const Drain& drain : drains) {
+    if (drain.pinned_bytes > room) {
+      hopeless_.push_back(drain.owner);
+    }
+  }
   if (drains.size() < 2) {
     first_ = {};
     return;
   }
-  const uint64_t room = room_for_pins(roster);
   // If the first does not fit, no other does. If it fits and does not move, it holds nobody up.
   if (std::exchange(first_, drains.front()) != drains.front() || first_.pinned_bytes >= room) {
     stuck_at_ = now + kStuckAfter;

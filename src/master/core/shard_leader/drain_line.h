@@ -15,6 +15,8 @@ class DrainLine {
 
   void review(const Roster& roster, Time now);
   bool must_wait(Incarnation owner) const { return std::ranges::count(waiting_, owner) > 0; }
+  // Whether the live pools could not hold all of that owner's pins, though they held nothing else.
+  bool is_hopeless(Incarnation owner) const { return std::ranges::count(hopeless_, owner) > 0; }
 
  private:
   struct Drain {
@@ -32,6 +34,7 @@ class DrainLine {
   const FleetState& fleet_;
   const ServingLeases& leases_;
   std::vector<Incarnation> waiting_;
+  std::vector<Incarnation> hopeless_;
   Drain first_;
   Time stuck_at_;  // Unless the first has moved some more by then.
 };

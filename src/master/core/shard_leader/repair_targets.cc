@@ -5,8 +5,12 @@
 #include <numeric>
 
 #include "base/scattered.h"
+#include "master/core/shard_leader/departures.h"
 
 namespace poolkv::master {
+
+using protocol::kAmpleRoom;
+using protocol::kRoomOfAFullPool;
 
 namespace {
 
@@ -17,11 +21,8 @@ constexpr Duration kRepairTimeout = 3s;
 
 constexpr size_t kEnoughCandidates = 8;
 constexpr Duration kDoubtLasts = 10s;
-constexpr Duration kFailingAfter = 2s;   // Then even an owner in the wrong zone is better.
-constexpr Percent kRoomOfAFullPool = 5;  // Less than this comes and goes with every eviction.
+constexpr Duration kFailingAfter = 2s;  // Then even an owner in the wrong zone is better.
 constexpr Percent kRoomOfADoubtedOwner = 2;
-// All shards order by the same old news, so what can wait stops well short of a full pool.
-constexpr Percent kAmpleRoom = 25;
 
 // Or the first owners of a zone that comes back would evict one value for each that they took.
 bool can_afford_to_spread(const protocol::Fill& from, const protocol::Fill& to) {
@@ -61,11 +62,12 @@ void RepairTargets::expire(Time now) {
 }
 
 protocol::Repair RepairTargets::order(const Target& target, const Errand& errand, Time now) {
-  const auto& [record, replaces, purpose] = errand;
+  const auto& [record, replaces, purpose, terms] = errand;
   orders_[record.value.key] = {{target.owner, purpose}, record.value.size, now + kRepairTimeout};
   Load& load = loads_[target.owner];
   load = {load.values + 1, load.bytes + record.value.size};
-  return {record, replaces, purpose == Purpose::kRepair, most_pinned(target, errand)};
+  return {record, replaces, purpose == Purpose::kRepair, most_pinned(target, errand),
+          !terms.may_evict};
 }
 
 void RepairTargets::on_changed(const Digest& key, Incarnation adopted_by) {
@@ -131,9 +133,8 @@ const RepairTargets::Target* RepairTargets::choose(const Errand& errand, uint64_
 }
 
 bool RepairTargets::suits(const Target& target, const Errand& errand) const {
-  const auto& [record, replaces, purpose] = errand;
-  const Roster::Entry* entry = roster_.find(target.owner);
-  if (entry == nullptr || !can_take_copies(*entry) ||
+  const auto& [record, replaces, purpose, terms] = errand;
+  if (!is_within_terms(target, errand) ||
       !roster_.can_replace(record.holders, replaces, target.owner) || would_flood(target, errand)) {
     return false;
   }
@@ -144,15 +145,22 @@ bool RepairTargets::suits(const Target& target, const Errand& errand) const {
   const protocol::Fill from = leases_.fill_of(replaces);
   const size_t clashes = zones_.clashes(record.holders, replaces, target.zone);
   const size_t clashes_now = zones_.clashes(record.holders, replaces, zones_.zone_of(replaces));
-  if (to.pinned + percent_of(record.value.size, target.pool_bytes) > most_pinned(target, errand) &&
-      record.pinned) {
-    return false;
-  }
   if (purpose == Purpose::kRebalancing) {
     return to.pinned + kGapWorthRebalancing <= from.pinned && clashes <= clashes_now;
   }
   return target.zone != protocol::ZoneId::kNone && clashes < clashes_now &&
          can_afford_to_spread(from, to);
+}
+
+bool RepairTargets::is_within_terms(const Target& target, const Errand& errand) const {
+  const Roster::Entry* entry = roster_.find(target.owner);
+  const protocol::Fill to = leases_.fill_of(target.owner);
+  const bool makes_way = errand.terms.may_go_to_stuck && is_stuck(roster_, leases_, target.owner);
+  const Percent share = percent_of(errand.record.value.size, target.pool_bytes);
+  const Percent most = most_pinned(target, errand);
+  return entry != nullptr && (can_take_copies(*entry) || makes_way) &&
+         (most == kAll || to.pinned + share <= most) &&
+         (errand.terms.may_evict || has_room_to_spare(to, share));
 }
 
 // Disks hold many times what pools do. So their values go to an owner that cannot write them only
@@ -181,14 +189,16 @@ Percent RepairTargets::most_pinned(const Target& target, const Errand& errand) c
     return std::midpoint(leases_.fill_of(target.owner).pinned,
                          leases_.fill_of(errand.replaces).pinned);
   }
-  return errand.purpose == Purpose::kSpread && errand.record.pinned ? kCrowdedWithPins : kAll;
+  const bool may_crowd = errand.terms.may_crowd && errand.purpose != Purpose::kSpread;
+  return errand.record.pinned && !may_crowd ? kCrowdedWithPins : kAll;
 }
 
 size_t RepairTargets::drawback(const Target& target, const Errand& errand) const {
   const auto doubt = doubts_.find({target.owner, errand.purpose});
   const bool is_failing =
       doubt != doubts_.end() && doubt->second.last - doubt->second.first >= kFailingAfter;
-  return (is_failing ? protocol::kMaxReplicas : 0) +
+  const bool is_last_resort = is_failing || roster_.is_draining(target.owner);
+  return (is_last_resort ? protocol::kMaxReplicas : 0) +
          zones_.clashes(errand.record.holders, errand.replaces, target.zone);
 }
 

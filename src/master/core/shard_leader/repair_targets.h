@@ -28,10 +28,18 @@ class RepairTargets {
     uint64_t pool_bytes = 0;
   };
 
+  // What a new copy may cost its target.
+  struct Terms {
+    bool may_evict = true;
+    bool may_crowd = true;         // With pins, beyond kCrowdedWithPins.
+    bool may_go_to_stuck = false;  // See protocol::Fill::is_stuck.
+  };
+
   struct Errand {
     const protocol::Record& record;
     Incarnation replaces{};
     Purpose purpose{};
+    Terms terms;
   };
 
   RepairTargets(const Roster& roster, const ZoneSpread& zones, const FleetState& fleet,
@@ -73,6 +81,7 @@ class RepairTargets {
   };
 
   bool suits(const Target& target, const Errand& errand) const;
+  bool is_within_terms(const Target& target, const Errand& errand) const;
   bool would_flood(const Target& target, const Errand& errand) const;
   Percent most_pinned(const Target& target, const Errand& errand) const;
   size_t drawback(const Target& target, const Errand& errand) const;

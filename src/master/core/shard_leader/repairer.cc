@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/sabotage.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -64,6 +65,7 @@ void Repairer::find_going_owners(Time now) {
   absl::erase_if(away_since_, [&](const auto& away) {
     return !is_out_of_reach(away.first) || !state_.copies().contains(away.first);
   });
+  departures_.review(now);
   drain_line_.review(roster, now);
   for (const auto& [owner, count] : state_.copies()) {
     if (is_draining(owner)) {
@@ -74,7 +76,9 @@ void Repairer::find_going_owners(Time now) {
       }
     }
   }
-  std::erase_if(going_, [&](Incarnation owner) { return drain_line_.must_wait(owner); });
+  std::erase_if(going_, [&](Incarnation owner) {
+    return drain_line_.must_wait(owner) && owner != departures_.next_to_free();
+  });
   std::ranges::sort(going_);
 }
 
@@ -140,6 +144,7 @@ void Repairer::step(Time now) {
     if (line.is_wanted && line.is_idle() && now >= line.rest_until) {
       line.pages_left = state_.records().page_count();
       line.has_ordered = false;
+      line.roster = state_.roster().version;
       line.seed = random_.next();
     }
   }
@@ -202,7 +207,7 @@ bool Repairer::serve(Purpose purpose, Time now) {
   if (ordered == Ordered::kLater) {
     return false;
   }
-  line.has_ordered |= ordered == Ordered::kNow;
+  line.has_ordered |= ordered == Ordered::kNow || targets_.is_ordered(key);
   line.keys.pop();
   rest(purpose, now);
   return true;
@@ -213,10 +218,49 @@ void Repairer::rest(Purpose purpose, Time now) {
   if (Line& line = line_for(purpose); line.is_idle()) {
     const bool is_in_vain = purpose >= Purpose::kRebalancing && !line.has_ordered;
     const int64_t pages = is_in_vain ? static_cast<int64_t>(state_.records().page_count()) : 0;
+    if (purpose == Purpose::kDrain && !line.has_ordered && line.roster == state_.roster().version) {
+      tell_of_no_more_moves();
+    }
     line = {.is_wanted = true,
             .has_tried_all = true,
             .rest_until = now + kRestBetweenLaps + pages * kRestPerPageInVain};
   }
+}
+
+// Or they would stay for their whole --drain-timeout. A new leader may not know all targets yet.
+void Repairer::tell_of_no_more_moves() {
+  const auto is_unheard = [&](const Roster::Entry& entry) {
+    return entry.state == OwnerState::kLive && !targets_.can_take_copies(entry);
+  };
+  if (std::ranges::any_of(state_.roster().entries, is_unheard)) {
+    return;
+  }
+  for (const Incarnation owner : going_) {
+    if (is_draining(owner) && departures_.is_expected_back(owner) &&
+        leases_.speaks(owner, protocol::NoMoreMoves::kSince)) {
+      leases_.send(owner, protocol::NoMoreMoves{state_.roster().is_shutting_down(owner)});
+    }
+  }
+}
+
+// A *spare* copy is of a value that a live owner has too. While its holder's room is expected back,
+// it takes none that others need, except that no pin is left with one copy for an unpinned value.
+RepairTargets::Terms Repairer::terms_for(const Record& record, Incarnation holder) const {
+  const Roster& roster = state_.roster();
+  const auto holders = named(record.holders);
+  const bool is_spare = std::ranges::any_of(holders, [&](Incarnation other) {
+    return other != holder && !is_out_of_reach(other) && !is_draining(other);
+  });
+  if (std::ranges::count(holders, departures_.next_to_free()) > 0 &&
+      roster.usable_copies(record.holders) == 1) {
+    return {.may_go_to_stuck = true};
+  }
+  if (is_spare && departures_.is_expected_back(holder) && holder != departures_.next_to_free()) {
+    return {.may_evict = record.pinned && !roster.is_shutting_down(holder), .may_crowd = false};
+  }
+  // With several copies, a holder can go once the few that are not spare have moved.
+  const bool is_in_vain = drain_line_.is_hopeless(holder) && (is_spare || holders.size() == 1);
+  return {.may_crowd = !is_in_vain || !enforced(Safeguard::kCrowdOnlyToEnd)};
 }
 
 Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
@@ -238,7 +282,7 @@ Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
     return Ordered::kNever;  // It is most likely on their disks, and every order would fail.
   }
   const auto replace = [&](Incarnation holder, Purpose purpose) {
-    const RepairTargets::Errand errand{*record, holder, purpose};
+    const RepairTargets::Errand errand{*record, holder, purpose, terms_for(*record, holder)};
     const RepairTargets::Target* target = targets_.choose(errand, seed);
     if (target == nullptr || targets_.is_busy(target->owner)) {
       return target == nullptr ? Ordered::kNever : Ordered::kLater;

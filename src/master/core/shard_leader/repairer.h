@@ -6,6 +6,7 @@
 
 #include "master/core/context.h"
 #include "master/core/proposals.h"
+#include "master/core/shard_leader/departures.h"
 #include "master/core/shard_leader/drain_line.h"
 #include "master/core/shard_leader/last_uses.h"
 #include "master/core/shard_leader/repair_targets.h"
@@ -45,8 +46,9 @@ class Repairer {
   struct Line {
     bool is_wanted = false;
     bool has_tried_all = false;  // Since another owner was last found to be going.
-    bool has_ordered = false;    // In this lap.
+    bool has_ordered = false;    // In this lap, or has met an order that is under way.
     size_t pages_left = 0;       // Of this lap.
+    LogIndex roster{};           // When this lap began.
     Time rest_until;
     uint64_t seed = 0;  // Of this lap's choices of targets.
     std::priority_queue<std::pair<Time, Digest>> keys;
@@ -70,7 +72,9 @@ class Repairer {
   void scan(const protocol::Record& record, Time now);
   bool serve(Purpose purpose, Time now);
   Ordered repair(const Digest& key, uint64_t seed, Time now);
+  RepairTargets::Terms terms_for(const protocol::Record& record, Incarnation holder) const;
   void rest(Purpose purpose, Time now);
+  void tell_of_no_more_moves();
 
   const ShardState& state_;
   Context& context_;
@@ -79,6 +83,7 @@ class Repairer {
   const Shortfall& shortfall_;
   Random random_{context_.random.next()};  // The context's is for the consensus thread.
 
+  Departures departures_{state_.roster(), context_.fleet, leases_};
   DrainLine drain_line_{context_.fleet, leases_};
   RepairTargets targets_{state_.roster(), shortfall_.zones(), context_.fleet, leases_};
   LastUses last_uses_;

@@ -57,9 +57,10 @@ void ServingLeases::on_extended_in_lane(Incarnation owner, Time at) {
 
 void ServingLeases::note_fill(Incarnation owner, protocol::Fill fill) {
   if (Lease* lease = find_open(owner)) {
-    lease->fill = {std::min(fill.room, kAll),       std::min(fill.pinned, kAll),
-                   std::min(fill.saved, kAll),      fill.disk,
-                   std::min(*fill.disk_room, kAll), fill.lacks_kept_disk};
+    for (Percent* share : {&fill.room, &fill.pinned, &fill.saved, &*fill.disk_room}) {
+      *share = std::min(*share, kAll);
+    }
+    lease->fill = fill;
   }
 }
 

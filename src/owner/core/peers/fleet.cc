@@ -96,6 +96,7 @@ bool Fleet::heeds(LinkId link) const {
 }
 
 void Fleet::stop() {
+  was_retiring_ = is_retiring();
   is_told_to_stop_ = true;
   has_resigned_ = false;
   want_news();
@@ -158,6 +159,13 @@ bool Fleet::is_live(Incarnation owner) const {
 bool Fleet::takes_copies(Incarnation owner) const {
   const Member* member = find(owner);
   return member != nullptr && protocol::takes_copies(*member);
+}
+
+bool Fleet::is_any_taker_away() const {
+  return std::ranges::any_of(members_ | std::views::values, [](const Member& member) {
+    return member.state == OwnerState::kSilent && !member.leaving &&
+           !member.pool->is_shutting_down && !*member.identity.is_cache_only;
+  });
 }
 
 bool Fleet::is_present(Incarnation owner) const {

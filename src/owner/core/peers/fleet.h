@@ -40,6 +40,13 @@ class Fleet {
   void bypass_disk(bool bypasses) { bypasses_disk_ = bypasses; }
   bool leaves_values_on_disk() const { return is_shutting_down() && !bypasses_disk_; }
   bool refuses_copies() const { return *context_.identity.is_cache_only || is_stopping(); }
+  // For these two, see protocol::Fill.
+  bool is_retiring() const { return is_told_to_stop_ ? was_retiring_ : refuses_copies(); }
+  bool is_stuck() const { return is_stuck_; }
+  void set_stuck(bool is_stuck) { is_stuck_ = is_stuck; }
+  bool refuses_repairs() const {
+    return is_stuck_ ? *context_.identity.is_cache_only : refuses_copies();
+  }
   // It gives up its leases, and heeds no master any more, unless it is told to stop after all.
   void resign();
 
@@ -78,6 +85,8 @@ class Fleet {
   bool are_all_away(const protocol::Holders& holders) const;
   // These count only owners that take copies.
   size_t live_machines() const { return live_machines_; }
+  // Whether one that would is silent, and has not been told to stop: it may only be restarting.
+  bool is_any_taker_away() const;
   protocol::ZoneId oversized_zone() const { return oversized_zone_; }
   // In order of incarnation.
   std::span<const Incarnation> live_owners() const { return live_owners_; }
@@ -124,6 +133,8 @@ class Fleet {
   Time stamp_;
   bool wants_news_ = false;
   bool is_told_to_stop_ = false;
+  bool was_retiring_ = false;
+  bool is_stuck_ = false;
   bool bypasses_disk_ = false;
   bool fenced_ = false;
   bool has_resigned_ = false;

@@ -51,6 +51,7 @@ void Fetcher::turn_to_peers(SlotId slot) {
   }
   fetch.attempts = plan(*fetch.copy);
   fetch.is_from_quorum = fetch.copy->is_from_quorum;
+  fetch.is_for_repair = !is_for_a_read(fetch.urgency);
   // A copy that has ended cannot join its load, which may still take room and write to it.
   if (fetch.attempts.are_over() || loader_.is_loading(*fetch.copy)) {
     finish(slot, FetchResult::kNoSource);
@@ -188,7 +189,8 @@ void Fetcher::pull_next(Fetch& fetch) {
   pulls_[last_pull_] = copy.slot;
   context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
                            fetch.urgency, fetch.attempts.patience(),
-                           fetch.attempts.patience_if_busy(), context_.self, fetch.is_from_quorum});
+                           fetch.attempts.patience_if_busy(), context_.self, fetch.is_from_quorum,
+                           fetch.is_for_repair && !fetch.has_readers});
   fetch.hedge = {};
   if (const auto delay = fetch.attempts.hedge(); delay && is_for_a_read(fetch.urgency)) {
     fetch.hedge = context_.alarms.set(context_.now + *delay, [this, id = last_pull_] {

@@ -47,6 +47,7 @@ class Fetcher {
     Attempts attempts;
     transfer::PullId pull{};  // Its latest, if any.
     bool is_from_quorum = false;
+    bool is_for_repair = false;
     bool has_readers = false;
     OnlyFrom only_from;  // What all its readers allow.
     Alarms::Handle hedge;

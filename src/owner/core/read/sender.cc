@@ -51,6 +51,7 @@ void Sender::respond(transfer::ServeId id, const transfer::Route& route) {
 }
 
 void Sender::on_served(transfer::ServeId id) {
+  repairs_.on_served(id);
   if (const auto served = serving_.extract(id); served && served.mapped().is_direct) {
     const auto reader = direct_readers_.find(served.mapped().value);
     if (--reader->second.asks == 0) {
@@ -61,6 +62,7 @@ void Sender::on_served(transfer::ServeId id) {
 
 void Sender::poll() {
   std::erase_if(waiting_, [&](const Ask& ask) { return answer(ask); });
+  repairs_.poll();
 }
 
 bool Sender::answer(const Ask& ask) {
@@ -68,6 +70,10 @@ bool Sender::answer(const Ask& ask) {
   const Hold copy =
       enforced(Safeguard::kCheckRoute) ? copies_.find(route.value) : copies_.granted(route.key);
   const bool is_for_us = route.source == context_.self;
+  if (can_serve(copy, route) && *route.is_for_repair) {
+    repairs_.on_asked(ask.id, route.reader, copy);
+    return true;
+  }
   if (can_serve(copy, route)) {
     serving_[ask.id] = {Sending(copy, context_.table)};
     context_.transport.serve(ask.id, *copy->extent);

@@ -4,6 +4,7 @@
 #include "owner/core/integrity/lost_copy_reports.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/reader_cap.h"
+#include "owner/core/read/repair_turns.h"
 
 namespace poolkv::owner {
 
@@ -58,6 +59,7 @@ class Sender {
   LostCopyReports& lost_copy_reports_;
   Loader& loader_;
   std::vector<Ask> waiting_;
+  RepairTurns repairs_{context_};
   ReaderCap quorum_readers_;
   absl::flat_hash_map<transfer::ServeId, Serving> serving_;
   // A direct reader passes nothing on, so a value goes to few at a time. For any other it is hot:

@@ -60,7 +60,7 @@ void Shutdown::step(bool is_overdue) {
     return;
   }
   if (!is_written) {
-    write_more();
+    write_more(is_overdue);
   }
   const bool is_disk_ready = is_written && disk_.outlives_run();
   // Inherited copies must be claimed before they can be written, move or make room.
@@ -71,6 +71,9 @@ void Shutdown::step(bool is_overdue) {
       moving_.is_stuck(can_values_move(), claims + drain_.finished_moves(), context_.now);
   const bool does_nobody_take = is_fleet_stopping() || (is_moving_stuck && is_overdue);
 
+  if (is_moving_stuck && is_overdue && fleet_.is_leaving()) {
+    fleet_.set_stuck(true);
+  }
   if (is_writing_stuck || !disk_.is_sound()) {
     fleet_.bypass_disk(true);
   } else if (is_disk_ready && (does_nobody_take || !can_values_move()) &&
@@ -85,11 +88,12 @@ void Shutdown::step(bool is_overdue) {
 }
 
 // A value that has room neither on the disk nor on another machine is evicted, as from a full pool.
-void Shutdown::write_more() {
+// An owner that is away may come back with room, and has until the time for moves is over.
+void Shutdown::write_more(bool is_overdue) {
   if (!fleet_.is_shutting_down() || write_behind_.unwritten() > 0) {
     return;
   }
-  if (is_fleet_stopping()) {
+  if (is_fleet_stopping() && (is_overdue || !fleet_.is_any_taker_away())) {
     for (const WriteId value : write_behind_.unfit() | std::views::take(kMostEvictionsPerStep)) {
       if (copies_.is_only_in_memory(value)) {
         evict(*copies_.peek(value));
@@ -125,6 +129,7 @@ bool Shutdown::are_pins_seen_to(bool is_overdue, bool does_nobody_take) const {
 // Even after a drain, or what is left on the disk would be in doubt.
 void Shutdown::close() {
   drain_.go();
+  fleet_.set_stuck(false);
   if (!disk_.outlives_run()) {
     stage_ = Stage::kGone;
     return;

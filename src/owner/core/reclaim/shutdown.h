@@ -47,7 +47,7 @@ class Shutdown {
 
   void resume();
   void step(bool is_overdue);
-  void write_more();
+  void write_more(bool is_overdue);
   void evict(const Copy& copy);
   bool are_pins_seen_to(bool is_overdue, bool does_nobody_take) const;
   void close();

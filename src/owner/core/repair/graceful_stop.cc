@@ -165,8 +165,12 @@ bool GracefulStop::may_go(bool is_overdue) const {
   const auto keeps_it_here = [&](size_t place) {
     return may_be_last(place) && (!is_overdue || enforced(Safeguard::kKeepLastCopies));
   };
-  return (is_overdue || is_drained()) &&
-         std::ranges::none_of(std::views::iota(size_t{0}, places()), keeps_it_here);
+  const auto all = std::views::iota(size_t{0}, places());
+  const bool are_moves_over =
+      is_overdue || is_drained() ||
+      (!no_more_moves_.empty() &&
+       std::ranges::none_of(all, [&](size_t place) { return may_yet_move(place); }));
+  return are_moves_over && std::ranges::none_of(all, keeps_it_here);
 }
 
 size_t GracefulStop::copies_to_move() const {
@@ -225,6 +229,18 @@ bool GracefulStop::is_offered(size_t place) const {
   }
   const Copy& copy = copies_.by_slot()[place];
   return !copy.ended && copy.offers > 0;
+}
+
+// An inherited copy may, once it is claimed.
+bool GracefulStop::may_yet_move(size_t place) const {
+  if (const std::optional<Saved> saved = saved_at(place)) {
+    const auto word = no_more_moves_.find(context_.shard_of(saved->record.value.key));
+    return word == no_more_moves_.end() ||
+           (word->second.is_only_of_pins && !fleet_.leaves_values_on_disk());
+  }
+  const size_t slots = copies_.slot_count();
+  return place < slots ? copies_.by_slot()[place].kept && !copies_.by_slot()[place].ended
+                       : copies_.disk().by_row()[place - slots].is_found();
 }
 
 bool GracefulStop::may_be_last(size_t place) const {

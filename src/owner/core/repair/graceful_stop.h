@@ -31,6 +31,7 @@ class GracefulStop {
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
   void on_moved_away() { ++finished_moves_; }
+  void on_no_more_moves(GroupId shard, protocol::NoMoreMoves word) { no_more_moves_[shard] = word; }
   uint64_t finished_moves() const { return finished_moves_; }
 
   // `is_overdue` says that its time for moving values is over.
@@ -76,6 +77,7 @@ class GracefulStop {
   const protocol::Value* saved_value(WriteId value) const;  // Null unless it is saved here.
   bool is_unwritten(const Copy& copy) const;
   bool is_offered(size_t place) const;
+  bool may_yet_move(size_t place) const;
   bool may_be_last(size_t place) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
   bool can_count_on_disk_of(Incarnation holder, const Digest& key) const;
@@ -90,6 +92,7 @@ class GracefulStop {
   std::map<Incarnation, Partner> partners_;
   size_t next_place_ = 0;
   uint64_t finished_moves_ = 0;
+  std::map<GroupId, protocol::NoMoreMoves> no_more_moves_;
 };
 
 }  // namespace poolkv::owner

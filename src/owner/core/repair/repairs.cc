@@ -97,8 +97,8 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
   // And an owner that is leaving could take the place of a last copy just as it goes.
-  if (lost_copy_reports_.is_under_way(value.id) || fleet_.refuses_copies() ||
-      must_keep_room(repair) || would_be_crowded(repair)) {
+  if (lost_copy_reports_.is_under_way(value.id) || fleet_.refuses_repairs() ||
+      must_keep_room(repair) || would_be_crowded(repair) || would_evict_needlessly(repair)) {
     decline(value.key);
     return;
   }
@@ -115,7 +115,7 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   fetching_bytes_ += charge_of(value);
   const auto go_on = [this, copy, replaces = repair.replaces] {
     on_fetched(charge_of(copy->value));
-    if (copy->whole && !copy->ended && !fleet_.refuses_copies()) {
+    if (copy->whole && !copy->ended && !fleet_.refuses_repairs()) {
       adopt(copy, replaces);
     } else {
       decline(copy->value.key);
@@ -142,6 +142,15 @@ bool Repairs::would_be_crowded(const protocol::Repair& repair) const {
   const uint64_t pinned = space.pinned_footprint() + space.bytes(BlockState::kPending) +
                           space.footprint(repair.record.value.size);
   return percent_of(pinned, context_.identity.pool_bytes) > repair.most_pinned;
+}
+
+bool Repairs::would_evict_needlessly(const protocol::Repair& repair) const {
+  const Space& space = copies_.space();
+  protocol::Fill fill = context_.fill;
+  fill.room = space.fill().room;
+  const uint64_t bytes = space.footprint(repair.record.value.size);
+  return *repair.must_not_evict &&
+         !has_room_to_spare(fill, percent_of(bytes, context_.identity.pool_bytes));
 }
 
 void Repairs::decline(const Digest& key) {

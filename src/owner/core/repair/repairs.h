@@ -47,6 +47,7 @@ class Repairs {
   void start(const protocol::Repair& repair, transfer::Urgency lane);
   bool must_keep_room(const protocol::Repair& repair) const;
   bool would_be_crowded(const protocol::Repair& repair) const;
+  bool would_evict_needlessly(const protocol::Repair& repair) const;
   void adopt(const Hold& copy, Incarnation replaces);
   void decline(const Digest& key);
   void finish(Copy& copy);

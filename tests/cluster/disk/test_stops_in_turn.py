@@ -1,0 +1,48 @@
+"""Bug K3: an owner that stops keeps its pins on its disk, so nothing is evicted for spare ones."""
+
+from harness import KIB, Cluster, metric, payload, put_eventually, wait_until
+from reboots import Start, boot, contents, shut_down, start_with_disks
+
+SIZE = 256 * KIB
+
+
+def stock(fleet: Cluster, pins: int, others: int) -> dict[str, bytes | None]:
+    """Returns the values that the disks had room for."""
+    stores = fleet.connect_to_all()
+    keys = [f"{number}" for number in range(pins + others)]
+
+    def written() -> float:
+        return sum(metric(owner, "disk_written_bytes_total") for owner in fleet.owners)
+
+    for number, key in enumerate(keys):
+        put_eventually(stores[number % len(stores)], key, payload(key, SIZE), pin=number < pins)
+        if number % 4 == 3:
+            wait_until(lambda: written() >= 2 * SIZE * (number + 1), "they are written")  # noqa: B023
+    kept = zip(keys, stores[0].contains_many(keys), strict=True)
+    return {key: payload(key, SIZE) for key, is_kept in kept if is_kept}
+
+
+def missing(fleet: Cluster, values: dict[str, bytes | None]) -> list[str]:
+    return [key for key, value in contents(fleet.owners[0], values).items() if value != values[key]]
+
+
+def test_a_rolling_reboot_evicts_nothing_from_nearly_full_disks(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "128MiB", owners=3)
+    values = stock(fleet, pins=108, others=615)
+    for owner in fleet.owners:
+        shut_down([owner])
+        boot([owner])
+        fleet.tool("wait", owner.name)
+    assert not missing(fleet, values)
+
+
+def test_owners_that_stop_in_turn_move_only_the_last_copies_of_pins(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", owners=4)
+    values = stock(fleet, pins=96, others=320)
+    for owner in fleet.owners[:2]:
+        shut_down([owner])
+    pins = {key: values[key] for key in map(str, range(96))}
+    assert contents(fleet.owners[3], pins) == pins
+    boot(fleet.owners[:2])
+    fleet.tool("wait")
+    assert not missing(fleet, values)
