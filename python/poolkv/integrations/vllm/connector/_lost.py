@@ -64,7 +64,9 @@ class LostLoads:
 
     def _try_to_allocate(self, request: Any, *args: Any, **kwargs: Any) -> Any:
         pages = self._allocate(request, *args, **kwargs)
-        if pages is None and request.status != RequestStatus.RUNNING and self.holds_pages():
+        if pages is not None:
+            self._too_large.pop(request.request_id, None)  # It may wait on, for its load.
+        elif request.status != RequestStatus.RUNNING and self.holds_pages():
             self._too_large[request.request_id] = self._tables.block_pool.get_num_free_blocks()
         return pages
 

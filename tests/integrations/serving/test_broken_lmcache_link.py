@@ -1,0 +1,68 @@
+"""One connection to LMCache's server breaks under a load. The server itself stays well."""
+
+import json
+import select
+import socket
+import socketserver
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from engines import PATIENT, documented_config, lmcache_server
+from harness import wait_until
+from random_model import prompt, write_model
+from vllm_servers import REQUEST_PATIENCE, on_lmcache, serving
+
+pytestmark = pytest.mark.timeout(1800)
+
+PAGES = ["--block-size", 32, "--max-model-len", 1280, "--num-gpu-blocks-override", 60]
+MARK = "the-lost-load"
+
+
+class Link(socketserver.ThreadingTCPServer):
+    """Breaks the second connection that names the request, once. The first is the scheduler's."""
+
+    daemon_threads = True
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", 0), None)
+        self.port, self.namers = port, set()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, client, _):
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as server:
+            while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 20):
+                if MARK.encode() in data and client not in self.namers:
+                    self.namers.add(client)
+                    if len(self.namers) == 2:
+                        return
+                (server if source is client else client).sendall(data)
+
+
+def test_a_request_that_waited_for_room_runs_after_its_load(cluster, tmp_path):
+    with ExitStack() as stack:
+        clients = stack.enter_context(ThreadPoolExecutor())
+        adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
+        link = stack.enter_context(Link(stack.enter_context(lmcache_server(adapter))))
+        stack.callback(link.shutdown)
+        flag, text = on_lmcache(link.server_address[1])
+        transfer = json.loads(text)
+        transfer["kv_connector_extra_config"]["lmcache.mp.mp_transfer_mode"] = "lmcache_driven"
+        flags = [*PAGES, flag, json.dumps(transfer)]
+        (server,) = stack.enter_context(serving(write_model(tmp_path), flags))
+        small, control, large = prompt("small", 300), prompt("control", 1100), prompt(1100, 1100)
+        for tokens in (small, control, large):
+            server.complete(tokens)
+            server.finish_saves_and_forget()
+        server.complete(small, request_id=MARK)
+        assert "a load has stalled" in server.log()  # 8 of the 59 pages stay held.
+        assert server.complete(control).cached_tokens == 1024  # It had room at once.
+
+        busy = clients.submit(server.complete, prompt("busy", 700), 400)
+        wait_until(lambda: server.metric("kv_cache_usage_perc") > 0.5, "too few pages are free")
+        waiting = clients.submit(server.complete, large)
+        wait_until(lambda: server.metric("num_requests_waiting"), "the hit waits for room")
+        busy.result(REQUEST_PATIENCE)
+        assert waiting.result(REQUEST_PATIENCE).cached_tokens == 1024
