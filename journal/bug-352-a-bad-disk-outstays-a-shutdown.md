@@ -8,4 +8,6 @@
 
 **Tests.** `test_a_fleet_is_shut_down_though_one_disk_is_unusable`, `test_a_value_of_over_a_quarter_of_the_disk_outlasts_a_shutdown`, and the two `HardStops.AnOwnerWithABadDisk…`.
 
-**The cost.** Two fields in format 12. Nobody can read the copy on a closed disk, so if that has rotted since its last scrub, the value ends with the owner that counted on it. If the root misses the last heartbeat, that owner stays, as before.
+**Counting on rot.** That first fix counted on a closed disk without its copy having been read. If it had rotted, the value ended with the owner that had the good one in memory. To read a whole disk at each stop would take hours, and an owner does not know whose disk is bad. So before it closes, it asks each other holder which values that one could not leave to its own disk, and reads just those (`ReadBacks`, `ClosedDisks`). A bad row is written again from memory, or else the other holder stays. Tests: `AnOwnerWithABadDiskCountsOnNoCopyThatHasRotted`, which catches `read-back-for-others`, and `test_a_shutdown_beside_a_bad_disk_counts_on_no_copy_that_has_rotted`.
+
+**The cost.** Two fields and two notes in format 12. A stop with a disk takes a round trip longer, and up to 1.5 s if another holder does not answer. If the root misses the last heartbeat, or the reading was cut short by the `drain_timeout`, the owner with the bad disk stays.

@@ -5,9 +5,14 @@ slowly, and 30 to 35 when none opened.
 
 **Cause.** Reads need room, and no victim has a row yet.
 
-**Fix.** An heir whose disk is opening now gives up only its own copy. **Still open** if no holder's disk opens: the
-shard then sees no holder that could keep the value, and ends it. Pins are safe.
+**Fix.** At first such an heir only left a vacancy, so the last holder still ended the value. Now it hands its place in
+the record back to its predecessor, which is awaited, and claims it again when the disk has been read. It does so only
+for a copy that it inherited from a run that used its disk. Repair floods no pool with such values.
 
-**Tests.** tests/cluster/disk/test_reads_before_opening.py.
+The same mistake let an owner with a bad disk end a value whose sound holder was silent, since only live holders and
+announced restarts counted as keeping their copies. Now every holder does whose pool or disk outlasts it.
 
-**Cost.** Those copies are repaired.
+**Tests.** tests/cluster/disk/test_reads_before_opening.py; `NothingIsEvictedFromDisksThatHaveYetToOpen`, which catches
+`hand-back-copies`; `test_puts_beside_a_full_disk_end_nothing_that_a_rebooting_holder_has[power cut]`.
+
+**Cost.** A field in format 12. A victim that no disk turns out to have is told as a loss, and not as an eviction.

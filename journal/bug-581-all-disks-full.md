@@ -6,6 +6,14 @@ owner was unready after 70 s. Without a restart, the fleet heals when the disks 
 **Cause,** by reading. [533's](bug-533-a-reboot-beside-a-bad-disk.md) `has_another_disk` counts a live holder whose disk
 is unwritable. So an eviction spares a copy that no disk has, and `would_flood` refuses its repair.
 
-**Open.** No fix was tried.
+**Fix.** Only the holder knows whether its disk has a value. So when a repair waits for the sake of a disk that is out of
+order, the leader asks that holder to evict the value unless it is there (`Shed`). Each lap of the repairs asks anew, so
+no lost message or change of leader leaves one behind.
 
-**Test.** `test_an_owner_gets_ready_though_every_disk_is_full`.
+**Not chosen.** To ignore unwritable holders would end the values that they wrote earlier. To repair all the same would
+push out one value for each, for ever.
+
+**Tests.** `test_an_owner_gets_ready_though_every_disk_is_full`; `DisksThatAreAllFullKeepWhatTheyHaveAndLeaveNothingShort`,
+which catches `shed-unwritten`.
+
+**Cost.** A message in format 12.

@@ -183,9 +183,8 @@ void check_members(const FleetStatus& status, Problems& found) {
       machines.insert(owner.member.identity.machine);
     }
     if (is_present(owner) && !owner.member.pool->awaited.empty()) {
-      auto& names =
-          owner.report.disk->state == protocol::DiskState::kUnusable ? unread : reclaiming;
-      (*owner.report.awaits_order ? in_doubt : names).push_back(owner.member.identity.name);
+      auto& names = *owner.report.awaits_order ? in_doubt : reclaiming;
+      (owner.report.disk->lacks_kept_disk() ? unread : names).push_back(owner.member.identity.name);
     }
   }
   name_some("silent owners", silent, found);

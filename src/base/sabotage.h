@@ -120,6 +120,9 @@ enum class Safeguard {
   kEvictDiskByCommit,  // and the disk only while it is in memory.
   kSpareSlowDisks,     // Late writes alone hold up no load.
   kScrubDisk,          // Every copy there is checked now and then.
+  kMovePinsOnDisk,     // Small pins make way for a large one,
+  kKeepMovedRows,      // and keep their rows until the new ones are durable.
+  kDoubtFailedSyncs,   // What a failed sync has covered is read back.
   // Which copies count.
   kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
   kEndOnlyMismatches,   // or gives an error.
@@ -129,15 +132,24 @@ enum class Safeguard {
   kCountOnlyReadable,   // Copies on a disk that does not read are missing,
   kSparePools,          // but repair fills no pool with a disk's values.
   kSpareSoundCopies,    // A bad disk ends no value that another holder can keep.
-  kFillNewDisk,         // Nor does a new one behind a kept pool.
+  kSpareSilentCopies,   // That one may be silent.
+  kFillNewDisk,         // Nor does a new disk behind a kept pool end any,
+  kHandBackCopies,      // or one that has yet to be read,
+  kLeaveToFoundRows,    // or to be claimed.
+  kShedUnwritten,       // But no repair waits for the sake of a value that is on no disk.
   kCountMachines,       // Two copies on one machine count as one.
   // A disk that outlives its owner.
   kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,
   kDoubtOldDisk,         // or not by the last run.
   kKeepDoubt,            // No restart ends that doubt.
-  kAwaitUnreadDisk,      // A disk that cannot be read may still have last copies.
+  kAwaitUnreadDisk,      // A disk that cannot be read may still have last copies,
+  kAwaitBesideStandIn,   // even while another is used in its place.
+  kCheckDiskWriter,      // Only the disk of an awaited run ends that wait,
+  kSignNoStandIn,        // and no other gets such a label meanwhile.
+  kTellOfUnusedDisk,     // No heir looks for the disk of a run that had none.
   kWriteOutBeforeGoing,  // An owner leaves its values to its disk only when they are all there,
   kMovePinsAtShutdown,   // and its pins only if no other machine takes them.
+  kReadBackForOthers,    // No owner counts on a closed disk for a copy that was not read first.
   // What stops and repairs may cost the others.
   kExpectStoppedBack,  // Nothing is evicted for a spare copy of an owner that may be restarting.
   kCrowdOnlyToEnd,     // No drain fills pools with pins unless it can end.

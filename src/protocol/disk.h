@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/format.h"
+
 namespace poolkv::protocol {
 
 enum class DiskState : uint8_t {
@@ -37,6 +39,11 @@ struct DiskReport {
   uint64_t skipped_bytes = 0;  // Saved here, and not written for lack of budget, speed or room.
   uint64_t evictions = 0;
   uint64_t errors = 0;
+  // It is not the one that the owner's last run had, whose copies are still awaited.
+  HintSince<Format::k12, bool> is_stand_in;
+  HintSince<Format::k12, uint64_t> shared_bytes;  // Of `saved_bytes`, those that the pool has too.
+
+  bool lacks_kept_disk() const { return state == DiskState::kUnusable || *is_stand_in; }
 };
 
 }  // namespace poolkv::protocol

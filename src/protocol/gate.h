@@ -92,6 +92,8 @@ inline Incarnation sender_of(const PeerNote& note) {
       [](const Probe& probe) { return probe.sender; },
       [](const Leaving& leaving) { return leaving.sender; },
       [](const Staying& staying) { return staying.sender; },
+      [](const Closing& closing) { return closing.sender; },
+      [](const ReadBack& request) { return request.sender; },
       [](const Discard& discard) { return discard.value.writer; },
       [](const Suspect& suspect) { return suspect.sender; },
       [](const Verify& verify) { return verify.sender; },

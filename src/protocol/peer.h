@@ -92,7 +92,24 @@ struct Staying {
   uint64_t withdrawals = 0;     // When this grows, I may no longer hold a value that I have named.
 };
 
+// From an owner that is about to close its disk: for which values might you count on that?
+struct Closing {
+  static constexpr Format kSince = Format::k12;
+
+  Incarnation sender{};
+  std::vector<WriteId> good;  // Of your last answer, I have read these,
+  std::vector<WriteId> bad;   // and lack these.
+};
+
+// Read these back, and ask again. If there are none, go ahead.
+struct ReadBack {
+  static constexpr Format kSince = Format::k12;
+
+  Incarnation sender{};
+  std::vector<WriteId> values;
+};
+
 using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving,
-                              Staying, Storing>;
+                              Staying, Storing, Closing, ReadBack>;
 
 }  // namespace poolkv::protocol

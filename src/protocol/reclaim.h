@@ -13,6 +13,15 @@ namespace poolkv::protocol {
 // Drawn when a pool is made, and shared with its disk. Zero if both end with their process.
 enum class PoolId : uint64_t {};
 
+// What a run that does without a disk leaves its heirs to look for. All zero in any other run,
+// whose heirs look for the disk that it has written itself.
+struct UnusedDisk {
+  Incarnation writer{};  // This run or a later one has written its label.
+  bool is_none = false;  // The pool has no disk.
+
+  friend bool operator==(const UnusedDisk&, const UnusedDisk&) = default;
+};
+
 // What an owner reports of its pool, until the root has committed it.
 struct PoolReport {
   PoolId id{};
@@ -20,6 +29,7 @@ struct PoolReport {
   bool has_reclaimed = false;  // Every copy that it inherited is its own now, or given up.
   bool is_shutting_down = false;
   HintSince<Format::k12, bool> is_all_on_disk;
+  HintSince<Format::k12, UnusedDisk> unused_disk;  // It counts only with `has_reclaimed`.
 };
 
 // What the root has committed of a member's pool.
@@ -36,6 +46,8 @@ struct KeptPool {
   bool may_reclaim_disk = false;
   // It has shut down, and closed its disk with every value whose record names it.
   HintSince<Format::k12, bool> is_all_on_disk;
+  // Of the first awaited run, or of the member itself once none is awaited.
+  HintSince<Format::k12, UnusedDisk> unused_disk;
 };
 
 struct Claim {

@@ -94,6 +94,9 @@ struct Evict {
   // The asker would have left the value to its disk, had that been in order. So only its own copy
   // should end, if another holder can keep the value.
   HintSince<Format::k12, bool> spares_others;
+  // The asker has inherited its copy, and has not read the disk that may have it too. So its place
+  // goes back to its predecessor, if that is still awaited.
+  HintSince<Format::k12, bool> hands_back;
 };
 
 // Confirms the epoch's first `revocations` revocations.
@@ -188,6 +191,14 @@ struct Spared {
   WriteId value;
 };
 
+// No owner can take the value's missing copy, which waits for your disk's sake. Evict the value, if
+// that does not have it.
+struct Shed {
+  static constexpr Format kSince = Format::k12;
+
+  WriteId value;
+};
+
 // The value has ended for good: stop serving it, confirm, and free it when no lease is left.
 struct Revoke {
   WriteId value;
@@ -245,7 +256,7 @@ struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Spared, Unsettled, Holdings, Cleared, Touches, NoMoreMoves>
+               Repair, Touch, Spared, Unsettled, Holdings, Cleared, Touches, NoMoreMoves, Shed>
       body;
 };
 

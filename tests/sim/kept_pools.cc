@@ -1,5 +1,6 @@
 // Owners whose pools outlive them: the faults that only they can meet, and what must hold for them.
 #include "sim/simulation.h"
+#include "sim/unusable_disks.h"
 
 namespace poolkv::sim {
 
@@ -65,26 +66,28 @@ void Nemesis::spoil_kept_pool() {
 // ---- Scenes in a fleet that has healed.
 
 void Simulation::restart_with_pools() {
+  const bool is_in_turn = world_.chance(0.5);
+  // An owner that lacks its disk leaves vacancies whenever it needs room, and those are repaired.
+  for (OwnerProcess& owner : owners_) {
+    if (is_in_turn && owner.drive() != nullptr && !owner.uses_its_disk()) {
+      mend_disk(cluster_, owner);
+      await([this] { return what_is_unhealed(); });
+    }
+  }
   await([this] {
     const auto is_known = [&](OwnerProcess& owner) {
       return oracle_.pool_of(owner.incarnation()) == owner.keeper().pool_id();
     };
     return std::ranges::all_of(owners_, is_known) ? "" : "the root does not know every pool";
   });
-  world_.chance(0.5) ? restart_owners_in_turn() : crash_all_owners();
+  is_in_turn ? restart_owners_in_turn() : crash_all_owners();
 }
 
 // Only a put that was under way may be left to a repair.
 void Simulation::restart_owners_in_turn() {
   std::set<WriteId> values;
   oracle_.for_each_record([&](const protocol::Record& record) { values.insert(record.value.id); });
-  std::set<std::string> without_disks;
-  for (const OwnerProcess& owner : owners_) {
-    if (owner.drive() != nullptr && !owner.uses_its_disk()) {
-      without_disks.insert(owner.name());
-    }
-  }
-  oracle_.forbid_repairs(values, without_disks);
+  oracle_.forbid_repairs(values);
   set_traffic(true);
   for (OwnerProcess& owner : owners_) {
     world_.log("restarting " + owner.name() + " in its turn");

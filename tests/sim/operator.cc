@@ -4,6 +4,7 @@
 #include "master/core/membership/bootstrap.h"
 #include "newest_format.h"
 #include "sim/owner_process.h"
+#include "sim/unusable_disks.h"
 
 namespace poolkv::sim {
 
@@ -105,30 +106,14 @@ void Operator::let_owners_reclaim_disks() {
   }
 }
 
-// Repairs have their chance first. Only a disk that is gone for good is given up, and
-// only if a value depends on it, or another fleet's is in its place.
+// Repairs and other heirs have their chance first.
 void Operator::see_to_unread_disk(OwnerProcess& owner) {
-  const auto is_advised = [&owner] {
-    return owner.incarnation() != Incarnation{} && owner.drive() != nullptr &&
-           !owner.uses_its_disk() && !owner.core().report(owner.clock()).pool->has_reclaimed;
-  };
-  if (!is_advised()) {
+  if (!needs_its_disk_mended(cluster_, owner)) {
     return;
   }
-  world_.after(5s, [this, &owner, is_advised, run = owner.run()] {
-    if (owner.run() == run && is_advised()) {
-      bool is_any_unreadable = false;
-      cluster_.oracle.for_each_record([&](const protocol::Record& record) {
-        is_any_unreadable |= std::ranges::none_of(cluster_.owners, [&](const OwnerProcess* one) {
-          return one->incarnation() != Incarnation{} &&
-                 protocol::names(record.holders, one->incarnation());
-        });
-      });
-      const owner::DiskLabel& label = owner.drive()->image().label;
-      const bool is_gone = label.id != raw(owner.core().fleet().pool());
-      const bool is_foreign = label.id != 0 && label.fleet != cluster_.oracle.fleet();
-      is_foreign || (is_gone && is_any_unreadable) ? owner.kill_with_pool() : owner.kill();
-      owner.start();
+  world_.after(5s, [this, &owner, run = owner.run()] {
+    if (owner.run() == run && needs_its_disk_mended(cluster_, owner)) {
+      mend_disk(cluster_, owner);
     }
   });
 }

@@ -124,16 +124,10 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
   } else if (const auto* claim = std::get_if<master::Inherit>(&command);
              claim != nullptr && effect.record_changed) {
     on_reclaimed(*claim, effect.dismissed, group.state);
-  } else if (std::holds_alternative<protocol::Evict>(command) && effect.record_changed) {
-    if (without_disks_.contains(identity_of(effect.dismissed).name)) {
-      vacated_.insert(record->value.id);
-    }
   } else if (effect.event == EventKind::kRepair) {
-    const bool was_vacated =
-        effect.dismissed == Incarnation{} && vacated_.contains(record->value.id);
-    world_.require(!unmovable_.contains(record->value.id) || was_vacated ||
-                       !group.state.roster().is_away(effect.dismissed),
-                   "a restart that was announced has moved a value");
+    world_.require(
+        !unmovable_.contains(record->value.id) || !group.state.roster().is_away(effect.dismissed),
+        "a restart that was announced has moved a value");
     ++world_.tally.repairs;
     check_holders(record->holders, group.state.roster());
   }

@@ -87,12 +87,7 @@ class Oracle {
   }
 
   protocol::PoolId pool_of(Incarnation owner) const;  // By the root's latest word.
-  // But for those of the vacancies that the named owners, which lack their disks, leave for room.
-  void forbid_repairs(std::set<WriteId> values, std::set<std::string> without_disks = {}) {
-    unmovable_ = std::move(values);
-    without_disks_ = std::move(without_disks);
-    vacated_.clear();
-  }
+  void forbid_repairs(std::set<WriteId> values) { unmovable_ = std::move(values); }
   void forbid_losses(std::set<WriteId> values) { lasting_ = std::move(values); }
 
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
@@ -176,8 +171,6 @@ class Oracle {
   std::map<Incarnation, protocol::OwnerIdentity> identities_;
   std::map<Incarnation, protocol::PoolId> pools_;
   std::set<WriteId> unmovable_;
-  std::set<std::string> without_disks_;
-  std::set<WriteId> vacated_;
   std::set<WriteId> lasting_;
   std::set<Member> removed_;
   std::map<Incarnation, LogIndex> fences_;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "sim/unusable_disks.h"
-
 namespace poolkv::sim {
 
 namespace {
@@ -345,6 +343,10 @@ std::string Simulation::what_is_unhealed() {
     if (report.passing_bytes > 0 || owner.saved_bytes() != named_bytes[owner.incarnation()]) {
       return owner.name() + " keeps bytes that no record names";
     }
+    if (report.saved_bytes + report.disk->saved_bytes - *report.disk->shared_bytes !=
+        owner.saved_bytes()) {
+      return owner.name() + " misreports what is in both tiers";
+    }
     if (std::string ailment = what_ails_the_disk_of(owner); !ailment.empty()) {
       return ailment;
     }
@@ -370,13 +372,7 @@ std::string Simulation::what_has_leaked() {
 }
 
 void Simulation::await(const std::function<std::string()>& what_is_wrong) {
-  while (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
-    const std::string wrong = what_is_wrong();
-    const bool awaits_repair =
-        wrong.ends_with("short of copies") || wrong.ends_with("is not ready");
-    if (awaits_repair && mend_a_disk_that_repair_needs(cluster_)) {
-      continue;
-    }
+  if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
     log_the_masters();
     world_.require(false, "long after healing, " + what_is_wrong());
     throw World::Failed{&world_};

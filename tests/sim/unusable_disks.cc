@@ -6,51 +6,57 @@ namespace poolkv::sim {
 
 namespace {
 
-// Null unless a holder has a disk, and every owner that could take the value has an unusable one.
-OwnerProcess* only_kind_of_taker(const Cluster& cluster, const protocol::Record& record) {
+protocol::DiskReport disk_report_of(OwnerProcess& owner) {
+  return owner.incarnation() != Incarnation{} ? *owner.core().report(owner.clock()).disk
+                                              : protocol::DiskReport{};
+}
+
+bool has_given_up_its_disk(OwnerProcess* owner) {
+  const protocol::DiskReport disk = disk_report_of(*owner);
+  return disk.state == protocol::DiskState::kUnusable && !*disk.is_stand_in;
+}
+
+bool depends_on_disk_of(const Cluster& cluster, OwnerProcess& owner,
+                        const protocol::Record& record) {
   std::set<std::string> machines;
   bool has_disk = false;
-  for (const OwnerProcess* owner : cluster.owners) {
-    if (protocol::names(record.holders, owner->incarnation())) {
-      machines.insert(owner->machine());
-      has_disk = has_disk || owner->uses_its_disk();
+  for (const OwnerProcess* holder : cluster.owners) {
+    if (holder->incarnation() != Incarnation{} &&
+        protocol::names(record.holders, holder->incarnation())) {
+      machines.insert(holder->machine());
+      has_disk = has_disk || holder->drive() != nullptr;
     }
   }
-  if (record.pinned || !has_disk || machines.size() == protocol::named(record.holders).size()) {
-    return nullptr;
+  const auto holders = protocol::named(record.holders);
+  if (machines.empty()) {
+    const protocol::Member* member = owner.core().fleet().find(owner.incarnation());
+    return member != nullptr &&
+           std::ranges::find_first_of(holders, member->pool->awaited) != holders.end();
   }
   std::vector<OwnerProcess*> takers = cluster.owners;
   std::erase_if(takers, [&](const OwnerProcess* one) { return machines.contains(one->machine()); });
-  const auto lacks_its_disk = [](const OwnerProcess* one) {
-    return one->drive() != nullptr && !one->uses_its_disk();
-  };
-  return !takers.empty() && std::ranges::all_of(takers, lacks_its_disk) ? takers.front() : nullptr;
+  return !record.pinned && has_disk && machines.size() < holders.size() &&
+         !machines.contains(owner.machine()) && std::ranges::all_of(takers, has_given_up_its_disk);
 }
 
 }  // namespace
 
-bool mend_a_disk_that_repair_needs(Cluster& cluster) {
-  const auto serves = [](OwnerProcess* owner) {
-    return owner->is_running() && !owner->core().report(owner->clock()).leaving;
-  };
-  if (!std::ranges::all_of(cluster.owners, serves)) {
-    return false;
+bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner) {
+  bool is_needed = false;
+  if (disk_report_of(owner).lacks_kept_disk()) {
+    cluster.oracle.for_each_record([&](const protocol::Record& record) {
+      is_needed = is_needed || depends_on_disk_of(cluster, owner, record);
+    });
   }
-  OwnerProcess* owner = nullptr;
-  cluster.oracle.for_each_record([&](const protocol::Record& record) {
-    owner = owner != nullptr ? owner : only_kind_of_taker(cluster, record);
-  });
-  if (owner == nullptr) {
-    return false;
-  }
-  cluster.world.log("mending the disk of " + owner->name());
-  owner->kill();
-  if (owner->drive()->image().label.fleet != cluster.oracle.fleet()) {
-    owner->drive()->replace({});
-  }
-  owner->start();
-  return cluster.world.run_until([&] { return owner->core().is_ready(owner->clock()); }, 40s) ||
-         owner->uses_its_disk();
+  return is_needed;
+}
+
+void mend_disk(Cluster& cluster, OwnerProcess& owner) {
+  cluster.world.log("mending the disk of " + owner.name());
+  const owner::DiskLabel& label = owner.drive()->image().label;
+  const bool is_foreign = label.id != 0 && label.fleet != cluster.oracle.fleet();
+  is_foreign || *disk_report_of(owner).is_stand_in ? owner.kill_with_pool() : owner.kill();
+  owner.start();
 }
 
 }  // namespace poolkv::sim

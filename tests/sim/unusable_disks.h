@@ -1,12 +1,14 @@
+// What only an operator can do for an owner that lacks its disk. All else must heal by itself.
 #pragma once
 
 #include "sim/cluster.h"
 
 namespace poolkv::sim {
 
-// A disk stays unusable until its owner is restarted, and no repair fills that owner's pool with
-// what others have on their disks. So the operator restarts one, but only if a value that is short
-// could go to no other kind of owner. False if there is none such.
-bool mend_a_disk_that_repair_needs(Cluster& cluster);
+// Whether a value that no running holder has is awaited from that disk, or one that is short could
+// go only to owners that will not use their disks until they are restarted.
+bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner);
+// Restarts it, with --fresh only if the disk is not the one that it had.
+void mend_disk(Cluster& cluster, OwnerProcess& owner);
 
 }  // namespace poolkv::sim

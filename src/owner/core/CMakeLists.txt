@@ -54,7 +54,9 @@ add_library(poolkv_owner_core STATIC
   read/repair_turns.cc
   read/sender.cc
   reclaim/claims.cc
+  reclaim/closed_disks.cc
   reclaim/kept_disk.cc
+  reclaim/read_backs.cc
   reclaim/reclaimer.cc
   reclaim/restart.cc
   reclaim/shutdown.cc

@@ -102,6 +102,7 @@ class Owner {
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
   void on_probe(const protocol::Probe& probe);
+  Evictor::DiskTrouble disk_trouble() const;
   Time send_to_masters();  // Returns when to call it again.
   void do_periodic_tasks();
   void send_heartbeat();
@@ -127,12 +128,14 @@ class Owner {
   KeptDisk kept_disk_{context_, links_, fleet_, copies_.disk(), disk_};
   Verifier verifier_{context_,  fleet_,         copies_,        lost_copy_reports_,
                      scrubber_, disk_.loader(), disk_.evictor()};
-  GracefulStop graceful_stop_{context_, fleet_, copies_, verifier_};
+  ClosedDisks closed_disks_{context_, fleet_, copies_, disk_, kept_disk_};
+  ReadBacks read_backs_{context_, fleet_, copies_, disk_};
+  GracefulStop graceful_stop_{context_, fleet_, copies_, verifier_, closed_disks_};
   Reclaimer reclaimer_{context_, links_,    fleet_, copies_, scrubber_, inheritance_.take_kept(),
                        disk_,    kept_disk_};
   Restart restart_{context_, fleet_, kept_disk_};
-  Shutdown shutdown_{context_,   links_,        fleet_, copies_, disk_.write_behind(),
-                     kept_disk_, graceful_stop_};
+  Shutdown shutdown_{context_,   links_,         fleet_,     copies_, disk_.write_behind(),
+                     kept_disk_, graceful_stop_, read_backs_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_, disk_.loader()};
   Mender mender_{copies_, disk_, fetcher_, scrubber_, lost_copy_reports_};
   Sender sender_{context_, copies_, lookups_, lost_copy_reports_, disk_.loader()};

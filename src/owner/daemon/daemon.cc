@@ -320,14 +320,14 @@ void Daemon::explain_unreadiness() {
   bool lacks_disk = false;
   tell([&](Time now) {
     awaits_order = core_.awaits_order();
-    lacks_disk = core_.report(now).disk->state == protocol::DiskState::kUnusable;
+    lacks_disk = core_.report(now).disk->lacks_kept_disk();
     short_shards = core_.links().has_every_lease(now) ? core_.links().shards_never_whole() : 0;
   });
   if (short_shards == 0 || Clock::now() <= started_ + kComplaintInterval ||
       !complaints_.due(Clock::now())) {
     return;
   }
-  if (awaits_order) {
+  if (awaits_order && !lacks_disk) {
     spdlog::warn(
         "serving, but without the disk's values, since it was not closed and most masters have "
         "restarted. Run `poolkv reclaim-disks`; but if masters were restored from backups, restart "

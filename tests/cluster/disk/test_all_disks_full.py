@@ -3,11 +3,9 @@
 from disk_shim import DiskShim
 
 from harness import KIB, metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import start_with_disks
 
 
-@known_bug(581, by_a_race=True)
 def test_an_owner_gets_ready_though_every_disk_is_full(start_cluster):
     fleet = start_with_disks(start_cluster, "128MiB", owners=3)
     shim = DiskShim(fleet.dir / "fault")
@@ -28,7 +26,6 @@ def test_an_owner_gets_ready_though_every_disk_is_full(start_cluster):
     first.restart(shim.command(first.argv))
 
     try:
-        with promise():
-            wait_until(first.is_ready, "it is ready", 20)
+        wait_until(first.is_ready, "it is ready", 20)
     finally:
         shim.set(None)

@@ -3,11 +3,9 @@
 import shutil
 
 from harness import output_of, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import boot, contents, cut_power, shut_down, start_with_disks
 
 
-@known_bug(542, by_a_race=True)
 def test_owners_with_a_former_fleets_disks_get_ready_after_a_crash(start_cluster):
     fleet = start_with_disks(start_cluster, "64MiB")
     master = fleet.masters[0]
@@ -26,6 +24,5 @@ def test_owners_with_a_former_fleets_disks_get_ready_after_a_crash(start_cluster
     cut_power(fleet, fleet.owners)
     boot(fleet.owners)
 
-    with promise():
-        wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they are ready", 20)
-        assert contents(fleet.owners[0], ["key"]) == {"key": None}
+    wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they are ready", 20)
+    assert contents(fleet.owners[0], ["key"]) == {"key": None}

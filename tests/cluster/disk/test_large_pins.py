@@ -1,11 +1,9 @@
 """Large values, where small pins leave them no room."""
 
 from harness import KIB, MIB, metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, put_on_disks, start_with_disks
 
 
-@known_bug("K5")
 def test_a_large_pin_is_written_among_scattered_pins(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", owners=1)
     owner, store = fleet.owners[0], fleet.connect(0)
@@ -17,9 +15,8 @@ def test_a_large_pin_is_written_among_scattered_pins(start_cluster: Start) -> No
     written = metric(owner, "disk_written_bytes_total")
 
     put_eventually(store, "large", bytes(3 * MIB), pin=True)
-    with promise():
-        wait_until(
-            lambda: metric(owner, "disk_written_bytes_total") >= written + 3 * MIB,
-            "it is written",
-            patience=5,
-        )
+    wait_until(
+        lambda: metric(owner, "disk_written_bytes_total") >= written + 3 * MIB,
+        "it is written",
+        patience=5,
+    )

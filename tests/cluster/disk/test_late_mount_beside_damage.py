@@ -4,12 +4,10 @@ import os
 import shutil
 import time
 
-from harness import KIB, MIB, payload
-from known_bugs import known_bug, promise
+from harness import KIB, MIB, payload, wait_until
 from reboots import boot, contents, put_on_disks, shut_down, start_with_disks
 
 
-@known_bug(580, by_a_race=True)
 def test_a_late_mount_saves_a_value_whose_other_copy_is_damaged(start_cluster):
     values = {f"key {number}": payload(number, 512 * KIB) for number in range(300)}
     # A real disk's scrub takes hours for a lap.
@@ -23,7 +21,8 @@ def test_a_late_mount_saves_a_value_whose_other_copy_is_damaged(start_cluster):
         os.fsync(file.fileno())
 
     boot([late])
-    time.sleep(9)  # Twice as long as it takes to give the unmounted disk up.
+    time.sleep(9)  # Twice as long as it takes until the bare folder is used.
+    wait_until(lambda: "--fresh): o0" in str(fleet.status()["problems"]), "the status names it")
     late.stop_for_restart()
     shutil.rmtree(late.disk)
     drive.rename(late.disk)
@@ -31,5 +30,4 @@ def test_a_late_mount_saves_a_value_whose_other_copy_is_damaged(start_cluster):
 
     fleet.tool("wait")
     lost = [key for key, found in contents(late, values).items() if found != values[key]]
-    with promise():
-        assert lost == []
+    assert lost == []

@@ -115,6 +115,13 @@ def test_old_disks_give_only_what_the_masters_still_name(fleet: Cluster) -> None
     shut_down(fleet.owners)
     restore([owner.disk for owner in fleet.owners])
     boot(fleet.owners)
+    wait_until(lambda: "--fresh): o0, o1" in str(fleet.status()["problems"]), "both are named")
+    with fleet.owners[0].connect() as store, pytest.raises(poolkv.Retry):
+        store.get("overwritten", timeout=2)  # The disks that have its value may yet be mounted.
+    assert contents(fleet.owners[0], ["deleted"]) == {"deleted": None}
+    for owner in fleet.owners:
+        owner.crash()
+        owner.restart([*owner.argv, "--fresh"])
     assert contents(fleet.owners[0], KEYS) == dict.fromkeys(KEYS)
 
 

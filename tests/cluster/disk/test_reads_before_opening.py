@@ -9,7 +9,6 @@ from disk_shim import DiskShim
 
 import poolkv
 from harness import KIB, Node, payload
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, put_on_disks, start_with_disks
 
 VALUES = {f"key {number}": payload(number, 512 * KIB) for number in range(150)}
@@ -24,9 +23,7 @@ def read_for_a_while(owner: Node) -> None:
                     store.get(key, timeout=0.05)
 
 
-@pytest.mark.parametrize(
-    "fault", ["one opens late", pytest.param("none opens", marks=known_bug(534, by_a_race=True))]
-)
+@pytest.mark.parametrize("fault", ["one opens late", "none opens"])
 def test_reads_end_no_value_that_is_on_both_disks(start_cluster: Start, fault: str) -> None:
     fleet = start_with_disks(start_cluster, "256MiB", owners=3)
     put_on_disks(fleet, VALUES.items())
@@ -51,6 +48,5 @@ def test_reads_end_no_value_that_is_on_both_disks(start_cluster: Start, fault: s
         boot(owners)
     fleet.tool("wait")
     found = contents(fleet.owners[0], VALUES)
-    with promise():
-        left = sum(found[key] == value for key, value in VALUES.items())
-        assert left == len(VALUES)
+    left = sum(found[key] == value for key, value in VALUES.items())
+    assert left == len(VALUES)

@@ -2,10 +2,11 @@
 
 import os
 
+import pytest
 from disk_shim import DiskShim
 
 from harness import KIB, Node, metric, payload, put_eventually, wait_until
-from reboots import Start, boot, contents, put_on_disks, shut_down, start_with_disks
+from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 
 SIZE = 512 * KIB
 VALUES = {f"key {number}": payload(number, SIZE) for number in range(150)}
@@ -28,8 +29,9 @@ def test_a_shutdown_floods_no_owner_that_lacks_its_disk(start_cluster: Start) ->
     assert missing(sound, list(VALUES)) == []
 
 
+@pytest.mark.parametrize("how", ["shutdown", "power cut"])
 def test_puts_beside_a_full_disk_end_nothing_that_a_rebooting_holder_has(
-    start_cluster: Start,
+    start_cluster: Start, how: str
 ) -> None:
     fleet = start_with_disks(start_cluster, "128MiB", owners=3)
     bad, sound, third = fleet.owners
@@ -47,8 +49,33 @@ def test_puts_beside_a_full_disk_end_nothing_that_a_rebooting_holder_has(
         wait_until(lambda: metric(bad, 'disk_state{state="failing"}'), "its disk fails")
         boot([third])
         fleet.tool("wait", third.name)
-        shut_down([sound])
+        shut_down([sound]) if how == "shutdown" else cut_power(fleet, [sound])
         for key in late:
             put_eventually(store, key, VALUES[key])
     boot([sound])
     assert missing(third, early) == []
+
+
+def test_a_shutdown_beside_a_bad_disk_counts_on_no_copy_that_has_rotted(
+    start_cluster: Start,
+) -> None:
+    fleet = start_with_disks(start_cluster, "128MiB", flags="--scrub-rate 0")
+    bad, sound = fleet.owners
+    shut_down([bad])
+    os.link(bad.disk / "poolkv.index", bad.disk / "link")
+    boot([bad])
+    fleet.tool("wait")
+    keys = list(VALUES)[:8]
+    with sound.connect() as store:
+        for key in keys:
+            put_eventually(store, key, VALUES[key])
+    wait_until(lambda: metric(sound, "disk_copies") == len(keys), "they are written")
+    with open(sound.disk / "poolkv.values", "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes(4 * KIB), 2 * SIZE)
+        os.fsync(file.fileno())
+
+    shut_down([sound])
+    shut_down([bad])
+    (bad.disk / "link").unlink()
+    boot(fleet.owners)
+    assert missing(sound, keys) == []

@@ -19,10 +19,8 @@ from harness import (
     payload,
     put_eventually,
     read,
-    run,
     wait_until,
 )
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
 PINS = {f"pin/{number}": payload(number, 64 * KIB) for number in range(12)}
@@ -188,7 +186,6 @@ def test_a_disk_is_not_erased_when_its_owner_outlives_another_fleet(fleet: Clust
     assert contents(second, PINS) == PINS
 
 
-@known_bug(531)
 def test_stale_files_under_the_mount_point_do_not_pass_for_the_disk(fleet: Cluster) -> None:
     """An earlier start before the mount leaves such files, once repair has ended its wait."""
     for owner in fleet.owners:
@@ -201,10 +198,10 @@ def test_stale_files_under_the_mount_point_do_not_pass_for_the_disk(fleet: Clust
     with unmounted(fleet.owners[0]), unmounted(fleet.owners[1]):
         for owner in fleet.owners:
             os.rename(f"{owner.disk}.stale", owner.disk)
-        boot(fleet.owners)
-        run("poolkv", "wait", "--timeout", "60s", "--dir", fleet.dir)
-        cut_power(fleet, fleet.owners)
+        for _ in range(2):
+            boot_without_disks(fleet)
+            time.sleep(1.5)  # Enough for a label, and for a report that gives the copies up.
+            cut_power(fleet, fleet.owners)
     boot(fleet.owners)
     fleet.tool("wait")
-    with promise():
-        assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}
+    assert contents(fleet.owners[1], [*PINS, "later"]) == PINS | {"later": b"saved"}

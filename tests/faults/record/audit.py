@@ -155,9 +155,12 @@ def check_chain_comes_whole(store: RecordedStore, keys: list[str], largest: int)
 
 
 def saved_bytes(owner: dict) -> range:
-    """One number, unless it has a disk: any value there may be in memory too."""
-    in_memory, on_disk = owner["saved_bytes"], (owner["disk"] or {}).get("saved_bytes", 0)
-    return range(max(in_memory, on_disk), in_memory + on_disk + 1)
+    """One number, except in 0.2's format, which does not tell what is in both tiers."""
+    disk = owner["disk"] or {}
+    in_memory, on_disk = owner["saved_bytes"], disk.get("saved_bytes", 0)
+    if (shared := disk.get("shared_bytes")) is None:
+        return range(max(in_memory, on_disk), in_memory + on_disk + 1)
+    return range(in_memory + on_disk - shared, in_memory + on_disk - shared + 1)
 
 
 def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str]):

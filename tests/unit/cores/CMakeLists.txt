@@ -71,6 +71,13 @@ if(POOLKV_SABOTAGE)
                          write-out-before-going move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
                     DiskRestarts.LastCopiesOutlast* DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
+  list(APPEND safeguards await-beside-stand-in check-disk-writer sign-no-stand-in)
+  list(APPEND tests DiskRestarts.RepairFills* DiskRestarts.OldCopiesOf* DiskRestarts.OldCopiesOf*)
+  list(APPEND safeguards tell-of-unused-disk hand-back-copies leave-to-found-rows doubt-failed-syncs)
+  list(APPEND tests DiskRestarts.ADiskThatTheLast* *.NothingIsEvictedFromDisks* *.NothingIsEvictedForWant*
+                    DiskRestarts.WhatAFailedSync*)
+  list(APPEND safeguards move-pins-on-disk keep-moved-rows read-back-for-others shed-unwritten)
+  list(APPEND tests *.MovesPinsAtOnce* *.CostsNoPin* HardStops.*ThatHasRotted *.DisksThatAreAllFull*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -65,6 +65,13 @@ class DiskRestarts : public testing::Test {
     return within(5s, [&] { return status(host).member.pool->awaited.empty(); });
   }
 
+  void boot_on(const std::array<MemoryDrive, 2>& drives) {
+    for (const size_t host : {0, 1}) {
+      rig_.drive(host) = drives.at(host);
+      rig_.restart(host);
+    }
+  }
+
   // As if the masters had restarted since the disk's last sync.
   void restart_after_roll_call(size_t host) {
     rig_.drive(host).label().master_runs = {protocol::MasterRun{1}};
@@ -220,6 +227,61 @@ TEST_F(DiskRestarts, LastCopiesOutlastStartsOnOtherDisks) {
   EXPECT_EQ(count_readable(), 4);
 }
 
+TEST_F(DiskRestarts, OldCopiesOfTheDisksGiveWhatTheyHaveAndEndNoWait) {
+  put_more(4);
+  const std::array old{rig_.drive(0), rig_.drive(1)};
+  boot_on(old);
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  put_more(4);
+  const std::array own{rig_.drive(0), rig_.drive(1)};
+
+  boot_on(old);
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  boot_on({rig_.drive(0), rig_.drive(1)});
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  EXPECT_EQ(count_readable(), 4);
+
+  boot_on(own);
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  EXPECT_EQ(count_readable(), 8);
+}
+
+TEST_F(DiskRestarts, RepairFillsAStandInWhileTheOldDiskIsAwaited) {
+  put_more(2 * kInAPool);
+  ASSERT_TRUE(goes(0));
+  const MemoryDrive own = std::exchange(rig_.drive(0), MemoryDrive(4 * Rig::kPoolBytes));
+  rig_.restart(0);
+  rig_.pass(3s);
+  const auto unrepaired = std::ranges::find_if(own.rows(), [&](const owner::DiskRow& row) {
+    return !rig_.owner(0).copies().peek(row.value.id) && !rig_.owner(1).copies().peek(row.value.id);
+  });
+  ASSERT_NE(unrepaired, own.rows().end());
+  rig_.drive(1).damage(unrepaired->value.id);
+  EXPECT_TRUE(within(20s, [&] { return report().disk->copies == own.rows().size() - 1; }));
+  EXPECT_FALSE(finishes(0));
+  EXPECT_TRUE(report().disk->lacks_kept_disk());
+
+  rig_.drive(0) = own;
+  rig_.restart(0);
+  ASSERT_TRUE(finishes(0));
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(DiskRestarts, ADiskThatTheLastRunDidWithoutIsStillTheAwaitedOne) {
+  put_more(4);
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_unusable(true);
+    rig_.restart(host);
+    rig_.pass(1s);
+    ASSERT_TRUE(finishes(host));
+    rig_.drive(host).set_unusable(false);
+  }
+  put_more(4);  // These end with the pools.
+  boot_on({rig_.drive(0), rig_.drive(1)});
+  EXPECT_TRUE(finishes(0) && finishes(1));
+  EXPECT_EQ(count_readable(), 4);
+}
+
 TEST_F(DiskRestarts, LastCopiesOutlastDisksThatFailAtFirst) {
   put_more(4, /*pin=*/true);
   ASSERT_TRUE(goes(1) && goes(0));
@@ -315,6 +377,20 @@ TEST_F(DiskRestartsWithKeepers, NothingIsEvictedForWantOfItsRowsClaim) {
   put_more(8);
   EXPECT_EQ(report().evictions, 0);
   EXPECT_EQ(count_readable(1), last_);
+}
+
+TEST_F(DiskRestartsWithKeepers, NothingIsEvictedFromDisksThatHaveYetToOpen) {
+  put_more(2 * kInAPool);
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_hanging(true);
+    rig_.restart(host, {});
+  }
+  rig_.pass(3s);
+  put_more(kInAPool / 4);
+  rig_.drive(0).set_hanging(false);
+  rig_.drive(1).set_hanging(false);
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  EXPECT_EQ(count_readable(), last_);
 }
 
 TEST_F(DiskRestartsWithKeepers, ABadRowDoesNotCostAPinThatThePoolHasKept) {

@@ -123,7 +123,7 @@ class ALargeValueOnAFullDisk : public DiskTier {
   static constexpr uint64_t kLarge = 30;  // In small values.
 
   // Every other value is read first, so that the pages which LRU frees are far apart.
-  void put_among_small_ones(bool with_pins) {
+  void put_small_ones(bool with_pins) {
     while (++last_ < kOnADisk - kOnADisk / 32) {
       ASSERT_EQ(put(last_, with_pins && last_ % 15 == 0), Outcome::kApplied);
     }
@@ -133,8 +133,35 @@ class ALargeValueOnAFullDisk : public DiskTier {
         rig_.pass(10ms);
       }
     }
-    ASSERT_TRUE(rig_.call(0, rig_.reserve(key(last_), kLarge * kSize).value()));
+  }
+
+  void put_large_one(bool pin) {
+    protocol::Commit request = rig_.reserve(key(last_), kLarge * kSize).value();
+    request.pin = pin;
+    ASSERT_TRUE(rig_.call(0, request));
     rig_.pass(2s);
+  }
+
+  void put_among_small_ones(bool with_pins) {
+    put_small_ones(with_pins);
+    put_large_one(/*pin=*/false);
+  }
+
+  size_t rows_of(uint64_t number) {
+    return std::ranges::count(rig_.drive(0).rows(), key(number),
+                              [](const owner::DiskRow& row) { return row.value.key; });
+  }
+
+  // Its move then waits for a sync.
+  uint64_t begin_to_move_a_pin() {
+    put_small_ones(/*with_pins=*/true);
+    rig_.drive(0).set_holding_syncs(true);
+    put_large_one(/*pin=*/true);
+    uint64_t pin = 15;
+    while (pin < last_ && rows_of(pin) < 2) {
+      pin += 15;
+    }
+    return pin;
   }
 };
 
@@ -155,6 +182,45 @@ TEST_F(ALargeValueOnAFullDisk, MovesPinsOnlyAtAStop) {
     EXPECT_TRUE(rig_.drive(0).row_of(key(pin)));
   }
   EXPECT_GT(count_readable(), last_ - 4 * kLarge);
+}
+
+TEST_F(ALargeValueOnAFullDisk, MovesPinsAtOnceIfItIsPinnedItself) {
+  put_small_ones(/*with_pins=*/true);
+  put_large_one(/*pin=*/true);
+  EXPECT_EQ(rows_of(last_), 1);
+  for (uint64_t pin = 15; pin < last_; pin += 15) {
+    EXPECT_EQ(rows_of(pin), 1);
+  }
+  EXPECT_GT(count_readable(), last_ - 4 * kLarge);
+}
+
+TEST_F(ALargeValueOnAFullDisk, CostsNoPinInAPowerCutThatKeepsOnlyItsNewRow) {
+  const uint64_t pin = begin_to_move_a_pin();
+  ASSERT_EQ(rows_of(pin), 2);
+  rig_.drive(0).lose_latest_pages_of(value_of(pin).id);
+  rig_.drive(1).set_hanging(true);
+  rig_.restart(1);
+  rig_.restart(0);
+  rig_.drive(0).set_holding_syncs(false);
+  rig_.pass(5s);
+  EXPECT_TRUE(has(pin));
+}
+
+TEST_F(ALargeValueOnAFullDisk, LeavesNoRowOfAPinThatEndsAsItMoves) {
+  const uint64_t pin = begin_to_move_a_pin();
+  ASSERT_EQ(rows_of(pin), 2);
+  start_erase(pin);
+  rig_.pass(500ms);
+  EXPECT_EQ(rows_of(pin), 0);
+}
+
+TEST_F(ALargeValueOnAFullDisk, IsWrittenThoughItsFirstMovesFail) {
+  put_small_ones(/*with_pins=*/true);
+  rig_.drive(0).set_full(true);
+  put_large_one(/*pin=*/true);
+  rig_.drive(0).set_full(false);
+  rig_.pass(3s);
+  EXPECT_EQ(rows_of(last_), 1);
 }
 
 TEST_F(DiskTier, AnEvictionThatAFailoverHasLostIsAskedForAgain) {
@@ -447,6 +513,23 @@ TEST_F(DiskTier, OneDiskThatFailsEndsNoValueAndDrawsNoRepairs) {
 
   EXPECT_EQ(rig_.pulls(), pulls);
   EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(DiskTier, DisksThatAreAllFullKeepWhatTheyHaveAndLeaveNothingShort) {
+  put_more(kInAPool / 2);
+  rig_.drive(0).set_full(true);
+  rig_.drive(1).set_full(true);
+  put_more(kInAPool / 2);
+  ASSERT_TRUE(rig_.reserve(key(0), Rig::kPoolBytes / 8));  // So the first owner evicts sooner.
+  put_more(kInAPool);
+  rig_.pass(1s);
+
+  for (const protocol::ShardStatus& shard : rig_.master().status(rig_.now()).shards) {
+    EXPECT_EQ(shard.under_replicated, 0);
+  }
+  for (uint64_t number = 1; number <= kInAPool / 2; ++number) {
+    EXPECT_TRUE(has(number));
+  }
 }
 
 class KeptPoolAndDisk : public DiskTier {

@@ -7,18 +7,22 @@ using owner::DiskResult;
 using owner::DiskRow;
 
 bool MemoryDrive::work_for(owner::Owner& core, Time now) {
-  const auto is_held = [&](const Operation& one) { return holds_writes_ && one.is_write; };
+  const auto is_held = [&](const Operation& one) {
+    return (holds_writes_ && one.is_write) || (holds_syncs_ && one.is_sync);
+  };
   if (hangs_ || (std::ranges::all_of(under_way_, is_held) && !is_opening_)) {
     return false;
   }
   if (std::exchange(is_opening_, false)) {
-    core.on_disk_opened(owner::DiskContents{label_, {rows_.rbegin(), rows_.rend()}}, now);
+    const owner::DiskContents contents{label_, {rows_.rbegin(), rows_.rend()}};
+    core.on_disk_opened(is_unusable_ ? std::nullopt : std::optional(contents), now);
   }
   std::vector<Operation> due;
   std::ranges::partition_copy(std::exchange(under_way_, {}), std::back_inserter(under_way_),
                               std::back_inserter(due), is_held);
   for (const Operation& operation : due) {
-    core.on_disk_done({operation.id, fails_ ? DiskResult::kFailed : operation.run()}, now);
+    const bool fails = fails_ || (is_full_ && operation.is_write);
+    core.on_disk_done({operation.id, fails ? DiskResult::kFailed : operation.run()}, now);
   }
   return true;
 }
@@ -32,6 +36,14 @@ const DiskRow* MemoryDrive::row_of(const Digest& key) const {
   const auto found =
       std::ranges::find(rows_, key, [](const DiskRow& row) { return row.value.key; });
   return found != rows_.end() ? &*found : nullptr;
+}
+
+void MemoryDrive::lose_latest_pages_of(WriteId value) {
+  const auto latest = std::find_if(rows_.rbegin(), rows_.rend(),
+                                   [&](const DiskRow& row) { return row.value.id == value; });
+  for (const owner::PageRun pages : latest->runs) {
+    std::ranges::fill(values_in(pages), WriteId{});
+  }
 }
 
 size_t MemoryDrive::operations_on_pool() const {
@@ -72,7 +84,7 @@ void MemoryDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
     label_ = label;
     return DiskResult::kDone;
   };
-  under_way_.push_back({id, /*uses_pool=*/false, run});
+  under_way_.push_back({id, /*uses_pool=*/false, run, /*is_write=*/false, /*is_sync=*/true});
 }
 
 void MemoryDrive::clear(owner::DiskRowId row) {

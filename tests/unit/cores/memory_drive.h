@@ -18,9 +18,13 @@ class MemoryDrive : public owner::Drive {
 
   void set_hanging(bool hangs) { hangs_ = hangs; }
   void set_holding_writes(bool holds) { holds_writes_ = holds; }
+  void set_holding_syncs(bool holds) { holds_syncs_ = holds; }
+  void set_unusable(bool is_unusable) { is_unusable_ = is_unusable; }
+  void set_full(bool is_full) { is_full_ = is_full; }
   void set_failing(bool fails) { fails_ = fails; }
   void spoil_sector(WriteId value) { unreadable_ = value; }  // Until it is written again.
   void damage(WriteId value) { std::ranges::replace(values_by_page_, value, WriteId{}); }
+  void lose_latest_pages_of(WriteId value);
 
   owner::DiskLabel& label() { return label_; }
   const std::vector<owner::DiskRow>& rows() const { return rows_; }  // The newest is last.
@@ -41,6 +45,7 @@ class MemoryDrive : public owner::Drive {
     bool uses_pool = false;
     std::function<owner::DiskResult()> run;
     bool is_write = false;
+    bool is_sync = false;
   };
 
   std::span<WriteId> values_in(owner::PageRun run) {
@@ -55,6 +60,9 @@ class MemoryDrive : public owner::Drive {
   bool is_opening_ = false;
   bool hangs_ = false;
   bool holds_writes_ = false;
+  bool holds_syncs_ = false;
+  bool is_unusable_ = false;
+  bool is_full_ = false;
   bool fails_ = false;
 };
 

@@ -87,5 +87,38 @@ TEST_F(RepairsTest, ASourceSendsToFewTargetsAtOnceAndNoValueTwice) {
   EXPECT_EQ(rig_.serves() - before, 12);
 }
 
+// A put is answered only once the value before it is served nowhere. A drain may be quicker.
+TEST(ARepairByTheWriter, StaysInTheKeptPoolThoughItsPutIsAnsweredMeanwhile) {
+  constexpr Digest kKey{1, 1};
+  Rig rig(3, 2s, /*has_keepers=*/true);
+  const auto is_kept = [&] {
+    return std::ranges::any_of(rig.rows(0),
+                               [&](const auto& entry) { return entry.row.key == kKey; });
+  };
+  const auto is_offered = [&] {
+    return std::ranges::any_of(rig.owner(0).copies().by_slot(), &owner::Copy::offers);
+  };
+  for (uint64_t number = 2; number == 2 || is_offered() || rig.reply(); ++number) {
+    ASSERT_LT(number, 200) << "the writer holds all that it writes";
+    rig.set_latency(1, 0s);
+    rig.pass(1s);
+    ASSERT_TRUE(rig.call(0, rig.reserve({number, number}, 64 * kKiB).value()));
+    rig.set_latency(1, 700ms);
+    rig.request(rig.reserve(kKey, 64 * kKiB).value());
+    rig.pass(20ms);
+  }
+  rig.hold_checks(true);
+  rig.give({protocol::Action::kDrainOwner,
+            rig.master().status(rig.now()).owners.at(2).member.identity.name});
+  rig.pass(400ms);
+  rig.set_full(true);  // No Adopt is committed.
+  rig.hold_checks(false);
+  ASSERT_FALSE(rig.reply());
+
+  rig.pass(500ms);
+  ASSERT_TRUE(rig.reply());
+  EXPECT_TRUE(is_kept());
+}
+
 }  // namespace
 }  // namespace poolkv

@@ -173,6 +173,26 @@ TEST_F(HardStops, AnOwnerWithABadDiskCountsOnOneThatWasClosed) {
   EXPECT_EQ(count_readable(), last_);
 }
 
+TEST_F(HardStops, AnOwnerWithABadDiskCountsOnNoCopyThatHasRotted) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  rig_.drive(0).damage(rig_.drive(0).row_of(key(1))->value.id);
+  ASSERT_TRUE(goes(0));
+  ASSERT_TRUE(goes(1, 15s));
+  rig_.drive(1).set_failing(false);
+  boot_both();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(HardStops, AnOwnerWithABadDiskStaysForACopyThatTheClosedOneCouldNotRead) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
+  ASSERT_TRUE(goes(0));
+  EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
+  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(), 1);
+}
+
 TEST_F(HardStops, AnOwnerWithABadDiskDoesNotCountOnOneThatWentUnwritten) {
   write_nothing_more();
   put_more(8);

@@ -10,7 +10,8 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  foreach(safeguard reclaim-own-value reclaim-own-place await-heirs inherit-own-pool disinherit-removed)
+  foreach(safeguard reclaim-own-value reclaim-own-place await-heirs inherit-own-pool disinherit-removed
+                    spare-silent-copies)
     add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=HeirsTest.*)
     set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

@@ -80,6 +80,17 @@ TEST_F(HeirsTest, AValueThatHasEndedIsNotReclaimed) {
   EXPECT_EQ(shard_.records().size(), 0);
 }
 
+TEST_F(HeirsTest, AnOwnerWithABadDiskSparesTheCopyOfASilentHolder) {
+  root_.raise_format(Format::k12);
+  const WriteId value{a_, 2};
+  apply(protocol::Put{{kValuesKey, value}, {a_, b_}});
+  order(SetHealth{.owner = b_, .silent = true});
+  ASSERT_FALSE(
+      apply(protocol::Evict{.key = kValuesKey, .value = value, .asker = a_, .spares_others = true})
+          .ended);
+  EXPECT_EQ(holders(), (protocol::Holders{protocol::kVacancy, b_}));
+}
+
 TEST_F(HeirsTest, NoOtherPlaceIsTaken) {
   start("a", kPoolOfA);
   EXPECT_FALSE(reclaims(c_));

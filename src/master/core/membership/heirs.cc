@@ -22,14 +22,18 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
     awaited.erase(awaited.begin() + 1);
   }
   awaited.push_back(predecessor.incarnation);
-  return {.id = pool, .awaited = std::move(awaited), .last_id = pool};
+  return {.id = pool,
+          .awaited = std::move(awaited),
+          .last_id = pool,
+          .unused_disk = predecessor.pool->unused_disk};
 }
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {
   return report.id != pool.id || report.is_restarting != pool.is_restarting ||
          report.is_shutting_down != pool.is_shutting_down ||
          report.is_all_on_disk != pool.is_all_on_disk ||
-         (report.has_reclaimed && !pool.awaited.empty());
+         (report.has_reclaimed &&
+          (!pool.awaited.empty() || *report.unused_disk != *pool.unused_disk));
 }
 
 void take_report(const PoolReport& report, KeptPool& pool) {
@@ -40,6 +44,7 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   pool.is_all_on_disk = report.is_all_on_disk;
   if (report.has_reclaimed) {
     pool.awaited.clear();
+    pool.unused_disk = report.unused_disk;
   }
 }
 

@@ -87,6 +87,11 @@ std::optional<Incarnation> Roster::heir_of(Incarnation owner) const {
   return std::nullopt;
 }
 
+std::optional<Incarnation> Roster::predecessor_of(Incarnation heir) const {
+  const auto found = std::ranges::find(*awaited, heir, &Awaited::heir);
+  return found != awaited->end() ? std::optional(found->incarnation) : std::nullopt;
+}
+
 const Roster::Entry* Roster::keeper_of(Incarnation holder) const {
   return find(heir_of(holder).value_or(holder));
 }
@@ -94,7 +99,8 @@ const Roster::Entry* Roster::keeper_of(Incarnation holder) const {
 bool Roster::keeps_its_copies(Incarnation holder) const {
   const Entry* keeper = keeper_of(holder);
   return keeper != nullptr &&
-         (keeper->state == protocol::OwnerState::kLive || *keeper->pool == Pool::kAwaitsSuccessor);
+         (keeper->state == protocol::OwnerState::kLive || *keeper->pool == Pool::kAwaitsSuccessor ||
+          (*keeper->pool == Pool::kKept && enforced(Safeguard::kSpareSilentCopies)));
 }
 
 Duration Roster::patience_with(Incarnation holder) const {

@@ -76,9 +76,10 @@ struct Roster {
   // Of its values only the pinned ones move. The others await its successor, on its disk.
   bool is_shutting_down(Incarnation owner) const;
   std::optional<Incarnation> heir_of(Incarnation owner) const;
+  std::optional<Incarnation> predecessor_of(Incarnation heir) const;  // One that is still awaited.
   // The owner whose pool has the holder's copies: itself, or its heir. Null if there is none.
   const Entry* keeper_of(Incarnation holder) const;
-  // Whether that one is live, or has said that it comes back.
+  // Whether that one is live, or has copies that outlast its absence.
   bool keeps_its_copies(Incarnation holder) const;
   // For how long a holder may be away before its copies are made again elsewhere.
   Duration patience_with(Incarnation holder) const;

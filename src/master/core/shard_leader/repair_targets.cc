@@ -182,6 +182,15 @@ bool RepairTargets::would_flood(const Target& target, const Errand& errand) cons
          leases_.has_another_disk(roster_, record.holders, errand.replaces);
 }
 
+bool RepairTargets::spares_a_pool(const Errand& errand) const {
+  return std::ranges::any_of(targets_, [&](const Target& target) {
+    const Roster::Entry* entry = roster_.find(target.owner);
+    return entry != nullptr && can_take_copies(*entry) &&
+           roster_.can_replace(errand.record.holders, errand.replaces, target.owner) &&
+           would_flood(target, errand);
+  });
+}
+
 // No target gets as crowded as the holder was, or so crowded that it is relieved: pins never go
 // round.
 Percent RepairTargets::most_pinned(const Target& target, const Errand& errand) const {

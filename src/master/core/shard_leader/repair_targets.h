@@ -53,6 +53,8 @@ class RepairTargets {
   // The same `seed` chooses the same target while little else changes. So a busy owner is waited
   // for, and its share does not spill over to those that would have to evict.
   const Target* choose(const Errand& errand, uint64_t seed) const;
+  // Whether some owner is passed over only because the copy would flood its pool.
+  bool spares_a_pool(const Errand& errand) const;
   bool is_busy(Incarnation owner) const;
   protocol::Repair order(const Target& target, const Errand& errand, Time now);
   bool is_ordered(const Digest& key) const { return orders_.contains(key); }

@@ -19,6 +19,8 @@ constexpr size_t kMostWhileNothingIsAtStake = 4;
 // A choice may go over the whole roster, if no owner suits.
 constexpr size_t kOwnersTriedPerStep = 32768;
 constexpr size_t kUsuallyTried = 32;
+// Those on no disk were used last, and so come first in a lap.
+constexpr size_t kMostShedsPerLap = 64;
 constexpr int kPagesPerStep = 32;
 constexpr Duration kRestBetweenSteps = 1ms;
 constexpr Duration kRestBetweenLaps = 200ms;  // What is left may be beyond repair for now.
@@ -308,7 +310,29 @@ Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {
     const bool is_in_the_way = ordered == Ordered::kNever && is_drain_due && roster.is_away(holder);
     ordered = is_in_the_way ? replace(holder, Purpose::kRepair) : ordered;
   }
+  if (ordered == Ordered::kNever && line_for(Purpose::kRepair).sheds < kMostShedsPerLap) {
+    ask_to_shed(*record);
+  }
   return ordered;
+}
+
+// A repair waits for room only because the value may lie on a disk. If its holders' disks are out
+// of order, only they know. Otherwise it ends, as it would in full pools that have no disks.
+void Repairer::ask_to_shed(const Record& record) {
+  const Roster& roster = state_.roster();
+  const auto holders = named(record.holders);
+  const auto is_gone = [&](Incarnation holder) { return roster.is_gone(holder); };
+  const auto may_lack_it = [&](Incarnation holder) {
+    return is_gone(holder) || (!roster.is_away(holder) && leases_.is_open(holder) &&
+                               *leases_.fill_of(holder).disk == protocol::DiskHealth::kUnwritable);
+  };
+  const auto gone = std::ranges::find_if(holders, is_gone);
+  if (gone != holders.end() && std::ranges::all_of(holders, may_lack_it) &&
+      targets_.spares_a_pool({record, *gone, Purpose::kRepair}) &&
+      enforced(Safeguard::kShedUnwritten)) {
+    ++line_for(Purpose::kRepair).sheds;
+    leases_.send(*std::ranges::find_if_not(holders, is_gone), protocol::Shed{record.value.id});
+  }
 }
 
 }  // namespace poolkv::master

@@ -51,6 +51,7 @@ class Repairer {
     LogIndex roster{};           // When this lap began.
     Time rest_until;
     uint64_t seed = 0;  // Of this lap's choices of targets.
+    size_t sheds = 0;   // Asked for in this lap.
     std::priority_queue<std::pair<Time, Digest>> keys;
 
     bool is_idle() const { return pages_left == 0 && keys.empty(); }
@@ -69,6 +70,7 @@ class Repairer {
   bool is_due(const protocol::Record& record, Incarnation holder, Purpose purpose) const;
 
   void walk(Time now);
+  void ask_to_shed(const protocol::Record& record);
   void scan(const protocol::Record& record, Time now);
   bool serve(Purpose purpose, Time now);
   Ordered repair(const Digest& key, uint64_t seed, Time now);

@@ -125,8 +125,8 @@ bool ServingLeases::has_another_disk(const Roster& roster, const protocol::Holde
     }
     const Incarnation keeper = roster.keeper_of(holder)->incarnation;
     const protocol::Fill fill = fill_of(keeper);
-    return !has_epoch(keeper) ||
-           (*fill.disk != protocol::DiskHealth::kNone && !*fill.lacks_kept_disk);
+    const bool has_given_it_up = *fill.lacks_kept_disk && !roster.predecessor_of(keeper);
+    return !has_epoch(keeper) || (*fill.disk != protocol::DiskHealth::kNone && !has_given_it_up);
   });
 }
 

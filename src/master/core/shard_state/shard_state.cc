@@ -260,6 +260,14 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
   if (record == nullptr || record->value.id != evict.value || record->pinned) {
     return;
   }
+  if (const std::optional<Incarnation> predecessor =
+          *evict.hands_back ? roster_.predecessor_of(evict.asker) : std::nullopt) {
+    if (protocol::names(record->holders, evict.asker)) {
+      effect.key = evict.key;
+      replace_holder(*record, evict.asker, *predecessor, effect);
+    }
+    return;
+  }
   const auto keeps_it = [&](Incarnation holder) {
     if (roster_.is_draining(evict.asker)) {  // The others may be leaving it on their disks.
       return holder != evict.asker && !roster_.is_gone(holder);

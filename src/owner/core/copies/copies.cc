@@ -264,6 +264,9 @@ void Copies::end(Copy& copy) {
   copy.ended = true;
   copy.evicting = false;
   refresh(copy);
+  if (DiskCopy* twin = copy.role == Role::kSaved ? disk_.find(copy.value.id) : nullptr) {
+    disk_.set_alone(*twin, !is_saved_in_memory(copy.value.id));
+  }
 }
 
 bool Copies::relocate(Copy& copy, Extent to) {

@@ -54,8 +54,9 @@ struct Copy {
   Time fetch_had_room;
   Duration fetch_connecting{};
 
-  WorkerId filler{};        // Of a reservation.
-  std::optional<Age> kept;  // It is the predecessor's, and no record names this run yet.
+  WorkerId filler{};          // Of a reservation.
+  std::optional<Age> kept;    // It is the predecessor's, and no record names this run yet.
+  bool is_inherited = false;  // It has taken an awaited predecessor's place in its record.
 
   uint8_t offers = 0;  // Kept by Offer.
   uint32_t sends = 0;  // Kept by Sending.

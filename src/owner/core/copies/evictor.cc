@@ -5,7 +5,7 @@
 
 namespace poolkv::owner {
 
-bool Evictor::poll(Time disk_out_of_order_until) {
+bool Evictor::poll(DiskTrouble disk) {
   if (copies_.has_cleared()) {
     return false;  // Their room goes first.
   }
@@ -23,7 +23,7 @@ bool Evictor::poll(Time disk_out_of_order_until) {
     if (copies_.leave_to_disk(*copy)) {
       has_made_room = true;
     } else {
-      ask_shard(*copy, disk_out_of_order_until);
+      ask_shard(*copy, disk);
     }
   }
   // Not sooner: Space stops naming victims only when enough room is on its way.
@@ -41,7 +41,15 @@ bool Evictor::poll(Time disk_out_of_order_until) {
   return has_made_room;
 }
 
-void Evictor::ask_shard(Copy& victim, Time disk_out_of_order_until) {
+void Evictor::shed(WriteId value, DiskTrouble disk) {
+  const Hold copy = copies_.is_only_in_memory(value) ? copies_.find(value) : Hold{};
+  if (copy && !copy->pinned && !(disk.is_unread && copy->is_inherited)) {
+    ask_shard(*copy, disk);
+    copies_.refresh(*copy);
+  }
+}
+
+void Evictor::ask_shard(Copy& victim, DiskTrouble disk) {
   const EvictionPolicy& policy = copies_.space().policy();
   const protocol::Value& value = victim.value;
   victim.evicting = true;
@@ -51,10 +59,12 @@ void Evictor::ask_shard(Copy& victim, Time disk_out_of_order_until) {
   unhurried_[value.id] = shard;
   const bool is_cold = protocol::is_cold(context_.now - policy.last_used(victim.slot));
   // What a working disk has skipped, those of the other holders have too: see DiskAdmission.
-  const bool spares_others = policy.last_used(victim.slot) <= disk_out_of_order_until &&
-                             enforced(Safeguard::kSpareSoundCopies);
+  const bool spares_others =
+      policy.last_used(victim.slot) <= disk.missed_until && enforced(Safeguard::kSpareSoundCopies);
+  const bool hands_back =
+      disk.is_unread && victim.is_inherited && enforced(Safeguard::kHandBackCopies);
   links_.send_lazily(shard, protocol::Evict{value.key, value.id, policy.pack_last_use(victim.slot),
-                                            context_.self, is_cold, spares_others});
+                                            context_.self, is_cold, spares_others, hands_back});
 }
 
 void Evictor::on_moved(const Move& move) {

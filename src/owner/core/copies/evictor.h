@@ -11,12 +11,19 @@ namespace poolkv::owner {
 // them, and moves blocks.
 class Evictor {
  public:
+  // Why a victim that is not on this owner's disk may yet deserve to live on.
+  struct DiskTrouble {
+    Time missed_until;       // See DiskCatchUp.
+    bool is_unread = false;  // So an inherited copy may be on it after all.
+  };
+
   Evictor(Context& context, MasterLinks& links, Copies& copies)
       : context_(context), links_(links), copies_(copies) {}
 
-  // Whether that has made room at once, by leaving values to the disk. For the argument, see
-  // DiskTier.
-  bool poll(Time disk_out_of_order_until);
+  // Whether that has made room at once, by leaving values to the disk.
+  bool poll(DiskTrouble disk);
+  // Evicts the value, unless this owner's disk may have it.
+  void shed(WriteId value, DiskTrouble disk);
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
@@ -26,7 +33,7 @@ class Evictor {
   void on_cut_off(GroupId shard);
 
  private:
-  void ask_shard(Copy& victim, Time disk_out_of_order_until);
+  void ask_shard(Copy& victim, DiskTrouble disk);
 
   Context& context_;
   MasterLinks& links_;

@@ -57,7 +57,7 @@ void Copies::end_everywhere(WriteId value) {
 bool Copies::leave_to_disk(Copy& copy) {
   DiskCopy* twin = disk_.find(copy.value.id);
   // The record names this run already, so an inherited row need not wait for its own claim.
-  if (twin != nullptr && copy.role == Role::kSaved &&
+  if (twin != nullptr && copy.role == Role::kSaved && enforced(Safeguard::kLeaveToFoundRows) &&
       (twin->is_found() || twin->stage == DiskStage::kClaimed)) {
     disk_.claim(*twin);
     apply_record_on_disk(copy.record(), has_current_grant(copy));
@@ -65,7 +65,6 @@ bool Copies::leave_to_disk(Copy& copy) {
   if (twin != nullptr && twin->is_saved()) {
     twin->last_use = space_.policy().pack_last_use(copy.slot);
     twin->is_vouched_for |= copy.is_vouched_for;
-    disk_.set_alone(*twin, true);
   } else if (enforced(Safeguard::kDropOnlyWritten)) {
     return false;
   }

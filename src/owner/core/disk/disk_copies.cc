@@ -66,13 +66,15 @@ void DiskCopies::restore(std::vector<DiskRow> rows) {
   Age age;
   for (DiskRow& row : rows) {
     copies_.resize(std::max<size_t>(copies_.size(), raw(row.id) + 1));
-    if (by_value_.contains(row.value.id) || !allocator_.take(row.runs)) {
+    if (!allocator_.take(row.runs)) {
       context_.drive->clear(row.id);
       continue;
     }
+    end(row.value.id);
     age.used -= 1us;
     fill(std::move(row), DiskStage::kFound, age);
   }
+  free_rows_.clear();
   for (size_t row = copies_.size(); row-- > 0;) {
     if (copies_[row].stage == DiskStage::kFree) {
       free_rows_.push_back(static_cast<DiskRowId>(row));
@@ -80,14 +82,16 @@ void DiskCopies::restore(std::vector<DiskRow> rows) {
   }
 }
 
-DiskCopy* DiskCopies::add(const protocol::Record& record, Epoch grant, const Age& age) {
+DiskCopy* DiskCopies::add_outside(PageRun stretch, const protocol::Record& record, Epoch grant,
+                                  const Age& age) {
   // Empty values take no pages, so the rows need a bound of their own.
   if (free_rows_.empty() && copies_.size() < pages_) {
     free_rows_.push_back(static_cast<DiskRowId>(copies_.size()));
     copies_.emplace_back();
   }
   std::optional<PageRuns> runs =
-      free_rows_.empty() ? std::nullopt : allocator_.allocate(disk_pages_for(record.value.size));
+      free_rows_.empty() ? std::nullopt
+                         : allocator_.allocate_outside(stretch, disk_pages_for(record.value.size));
   if (!runs) {
     return nullptr;
   }
@@ -98,6 +102,24 @@ DiskCopy* DiskCopies::add(const protocol::Record& record, Epoch grant, const Age
   copy.holders = record.holders;
   copy.grant = grant;
   return &copy;
+}
+
+DiskCopy* DiskCopies::move_out_of(PageRun stretch, DiskCopy& copy) {
+  DiskCopy* moved = add_outside(stretch, copy.record(), copy.grant, {context_.now});
+  if (moved != nullptr) {
+    by_key_.erase({copy.row.value.key, copy.row.id});
+    superseded_.insert(copy.row.id);
+    set_stage(copy, DiskStage::kSuperseded);
+  }
+  return moved;
+}
+
+void DiskCopies::reinstate(DiskCopy& superseded) {
+  const DiskRow& row = superseded.row;
+  superseded_.erase(row.id);
+  by_value_[row.value.id] = row.id;
+  by_key_.emplace(row.value.key, row.id);
+  set_stage(superseded, DiskStage::kSaved);
 }
 
 void DiskCopies::set_stage(DiskCopy& copy, DiskStage stage) {
@@ -151,8 +173,10 @@ void DiskCopies::end(DiskCopy& copy) {
     context_.drive->clear(copy.row.id);
   }
   set_alone(copy, false);
-  by_value_.erase(copy.row.value.id);
-  by_key_.erase({copy.row.value.key, copy.row.id});
+  if (superseded_.erase(copy.row.id) == 0) {
+    by_value_.erase(copy.row.value.id);
+    by_key_.erase({copy.row.value.key, copy.row.id});
+  }
   set_stage(copy, DiskStage::kEnded);
   free_if_idle(copy);
 }
@@ -186,6 +210,7 @@ void DiskCopies::set_alone(DiskCopy& copy, bool is_alone) {
     const uint64_t charge = protocol::quota_charge(copy.row.value.size);
     charges_of_those_alone_[namespace_of(copy.row.generation)] += is_alone ? charge : -charge;
     alone_ += is_alone ? 1 : -1;
+    bytes_alone_ += (is_alone ? 1 : -1) * int64_t{copy.row.value.size};
   }
 }
 

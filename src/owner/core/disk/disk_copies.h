@@ -15,9 +15,10 @@ enum class DiskStage : uint8_t {
   kFound,    // An earlier run has left its row. It only takes up room.
   kClaimed,  // Its shard has been asked to name this run in that one's place.
   kWriting,
-  kSaved,     // The record names this owner, and may do so for this copy alone.
-  kEvicting,  // It still does, and its shard has been asked to end the value.
-  kEnded,     // Its pages are free once the drive has done with them.
+  kSaved,       // The record names this owner, and may do so for this copy alone.
+  kEvicting,    // It still does, and its shard has been asked to end the value.
+  kSuperseded,  // It is being moved, and stays for an heir until its new row is durable.
+  kEnded,       // Its pages are free once the drive has done with them.
 };
 
 // One value's bytes on this owner's disk.
@@ -30,9 +31,10 @@ struct DiskCopy {
   protocol::LastUse last_use{};
   uint16_t operations = 0;
   DiskStage stage = DiskStage::kFree;
-  bool is_vouched_for = false;  // As for a Copy.
-  bool is_alone = false;        // It is saved, and no copy in memory is.
-  bool is_unreadable = false;   // Its latest read gave an error, which says nothing of its bytes.
+  bool is_vouched_for = false;   // As for a Copy.
+  bool is_alone = false;         // It is saved, and no copy in memory is.
+  bool is_unreadable = false;    // Its latest read gave an error, which says nothing of its bytes.
+  bool was_written_out = false;  // At this owner's stop, and so only just now.
 
   bool is_saved() const { return stage == DiskStage::kSaved || stage == DiskStage::kEvicting; }
   // Its row may come from a file, so more than the id must agree.
@@ -75,13 +77,19 @@ class DiskCopies {
   std::vector<WriteId> found() const;
   const absl::btree_set<DiskRowId>& evicting() const { return evicting_; }
 
-  // The rows of an earlier run, newest first, before any other is added. It clears those that clash
-  // with a newer one.
+  // The rows of an earlier run, newest first, before any other is added. It clears those whose
+  // pages a newer one has. Of two for one value it keeps the older, since only that may be durable.
   void restore(std::vector<DiskRow> rows);
   // A found copy is about to be claimed. The shard's answer saves or ends it.
   void claim(DiskCopy& copy) { set_stage(copy, DiskStage::kClaimed); }
   // A row and pages for a write. Null if there is no room now.
-  DiskCopy* add(const protocol::Record& record, Epoch grant, const Age& age);
+  DiskCopy* add(const protocol::Record& record, Epoch grant, const Age& age) {
+    return add_outside({}, record, grant, age);
+  }
+  // The same for a saved copy, which the new one supersedes.
+  DiskCopy* move_out_of(PageRun stretch, DiskCopy& copy);
+  const absl::btree_set<DiskRowId>& superseded() const { return superseded_; }
+  void reinstate(DiskCopy& superseded);
   void add_next_at(uint32_t page) { allocator_.resume_at(page); }
   bool has_free_row() const { return !free_rows_.empty(); }
 
@@ -100,6 +108,7 @@ class DiskCopies {
   Time last_used(const DiskCopy& copy) const { return order_.last_used(slot_of(copy)); }
   void set_alone(DiskCopy& copy, bool is_alone);
   bool is_any_alone() const { return alone_ > 0; }
+  uint64_t bytes_alone() const { return bytes_alone_; }
   uint64_t charge_of_those_alone(protocol::NamespaceId space) const;  // To its quota.
   void follow(const protocol::QuotaPlan& plan);
   // The saved copy that should go next, which is never a pin. Null if there is none.
@@ -117,6 +126,8 @@ class DiskCopies {
   static SlotId slot_of(const DiskCopy& copy) { return static_cast<SlotId>(raw(copy.row.id)); }
 
   absl::InlinedVector<WriteId, 1> select(const Digest& key, bool (DiskCopy::*test)() const) const;
+  DiskCopy* add_outside(PageRun stretch, const protocol::Record& record, Epoch grant,
+                        const Age& age);
   DiskCopy& fill(DiskRow row, DiskStage stage, const Age& age);
   void add_to_total(const DiskCopy& copy, int64_t sign);
   void free_if_idle(DiskCopy& copy);
@@ -130,8 +141,10 @@ class DiskCopies {
   absl::btree_set<std::pair<Digest, DiskRowId>> by_key_;  // A shard is a range of it.
   absl::btree_map<uint32_t, DiskRowId> by_page_;
   absl::btree_set<DiskRowId> evicting_;
+  absl::btree_set<DiskRowId> superseded_;
   uint64_t withdrawals_ = 0;
   int64_t alone_ = 0;
+  int64_t bytes_alone_ = 0;
   absl::flat_hash_map<protocol::NamespaceId, uint64_t> charges_of_those_alone_;
   std::array<Total, raw(DiskStage::kEnded) + 1> totals_{};
   // It gets no plan of retentions, which is made for the pools' size. So it is LRU, under quotas.

@@ -6,17 +6,17 @@
 
 namespace poolkv::owner {
 
-bool DiskEvictor::make_room(uint64_t pages) {
+bool DiskEvictor::make_room(uint64_t pages, bool is_for_pin) {
   const uint64_t free_before = disk_.free_pages();
   const bool is_scattered = pages > 0 && disk_.has_free_row() &&
                             free_before >= disk_.pages() / kDiskPerScatteredRoom + pages;
-  if (is_scattered && clear_stretch(pages)) {
+  if (is_scattered && clear_stretch(pages, is_for_pin)) {
     return true;
   }
   if (is_scattered && !is_stopping_) {
     return false;
   }
-  stretch_.in_the_way.clear();
+  give_up_stretch();
   // A stop cannot wait for a commit for each row that it lacks.
   const bool lacks_rows =
       is_stopping_ && pages > 0 && !disk_.has_free_row() && disk_.by_row().size() >= disk_.pages();
@@ -49,9 +49,12 @@ void DiskEvictor::on_serving(GroupId shard) {
 }
 
 // LRU frees a page here and there, and would empty most of the disk before a long run came of it.
-bool DiskEvictor::clear_stretch(uint64_t pages) {
-  if (stretch_.in_the_way.empty() && pages_coming() == 0) {
-    std::optional<Stretch> found = find_stretch(pages);
+bool DiskEvictor::clear_stretch(uint32_t pages, bool is_for_pin) {
+  if (stretch_.in_the_way.empty() && stretch_.to_move.empty() && pages_coming() == 0) {
+    std::optional<Stretch> found = find_stretch(pages, /*may_move_pins=*/false);
+    if (!found && is_for_pin) {
+      found = find_stretch(pages, enforced(Safeguard::kMovePinsOnDisk));
+    }
     if (!found) {
       return false;
     }
@@ -64,41 +67,61 @@ bool DiskEvictor::clear_stretch(uint64_t pages) {
       displace(*copy);
     }
   }
-  disk_.add_next_at(stretch_.first);
+  disk_.add_next_at(stretch_.pages.first);
   return true;
 }
 
+DiskCopy* DiskEvictor::take_pin_to_move() {
+  while (!stretch_.to_move.empty()) {
+    DiskCopy* copy = disk_.find(stretch_.to_move.back());
+    stretch_.to_move.pop_back();
+    if (copy != nullptr && can_move(*copy, stretch_.pages.count)) {
+      return copy;
+    }
+  }
+  return nullptr;
+}
+
 // From the next victim on, whose neighbours were written at about its time.
-std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint64_t pages) const {
+std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint32_t pages,
+                                                              bool may_move_pins) const {
   const DiskCopy* victim = disk_.next_victim();
   const auto& runs = disk_.by_first_page_of_run();
-  Stretch stretch{victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0};
-  auto run = runs.lower_bound(stretch.first);
+  Stretch stretch{
+      {victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0, pages}};
+  auto run = runs.lower_bound(stretch.pages.first);
   for (uint64_t left = pages + kMostDiskRowsPerStep; left > 0; --left) {
-    if (stretch.first + pages > disk_.pages()) {
-      stretch = {};
+    if (stretch.pages.first + pages > disk_.pages()) {
+      stretch = {{0, pages}};
       run = runs.begin();
     }
-    if (run == runs.end() || run->first >= stretch.first + pages) {
+    if (run == runs.end() || run->first >= stretch.pages.first + pages) {
       return stretch;
     }
     const DiskCopy& copy = disk_.at(run->second);
     ++run;
     if (gives_way(copy, pages)) {
       stretch.in_the_way.push_back(copy.row.value.id);
+    } else if (may_move_pins && can_move(copy, pages)) {
+      stretch.to_move.push_back(copy.row.value.id);
     } else {
-      stretch = {run != runs.end() ? run->first : disk_.pages()};
+      stretch = {{run != runs.end() ? run->first : disk_.pages(), pages}};
     }
   }
   return std::nullopt;
 }
 
-// A stop must write every value. So smaller ones that are in memory, even pins, are written again
-// elsewhere. At other times a power cut could take a pin meanwhile.
+bool DiskEvictor::can_move(const DiskCopy& copy, uint64_t for_pages) const {
+  return copy.stage == DiskStage::kSaved && copy.pages() < for_pages &&
+         copies_.is_saved_in_memory(copy.row.value.id);
+}
+
+// A stop must write every value, even if no pin has room for two rows. So smaller ones that are in
+// memory lose their rows first. At other times a power cut could take a pin meanwhile.
 bool DiskEvictor::gives_way(const DiskCopy& copy, uint64_t to_pages) const {
   const bool must_move = is_stopping_ && copies_.is_saved_in_memory(copy.row.value.id);
-  return copy.stage == DiskStage::kSaved &&
-         (must_move ? copy.pages() < to_pages : !copy.row.is_pinned);
+  return must_move ? can_move(copy, to_pages)
+                   : copy.stage == DiskStage::kSaved && !copy.row.is_pinned;
 }
 
 void DiskEvictor::displace(DiskCopy& copy) {
@@ -113,7 +136,7 @@ void DiskEvictor::displace(DiskCopy& copy) {
 // An empty value counts too, since it may be a row that is lacking.
 uint64_t DiskEvictor::pages_coming() const {
   return std::max<uint64_t>(disk_.pages_in(DiskStage::kEvicting), disk_.evicting().size()) +
-         disk_.pages_in(DiskStage::kEnded);
+         disk_.pages_in(DiskStage::kSuperseded) + disk_.pages_in(DiskStage::kEnded);
 }
 
 void DiskEvictor::evict(DiskCopy& victim) {

@@ -12,7 +12,11 @@ class DiskEvictor {
       : context_(context), links_(links), copies_(copies), disk_(copies.disk()) {}
 
   // Restores the headroom, and has at least so many more pages on their way. False if none are.
-  bool make_room(uint64_t pages);
+  bool make_room(uint64_t pages, bool is_for_pin = false);
+  // A smaller pin that the caller must move out of the stretch before that room can come.
+  DiskCopy* take_pin_to_move();
+  PageRun stretch() const { return stretch_.pages; }
+  void give_up_stretch() { stretch_ = {}; }
   void evict(DiskCopy& victim);
   void on_spared(WriteId value);
   // What was asked in an earlier epoch may be lost.
@@ -23,12 +27,14 @@ class DiskEvictor {
  private:
   // Pages in a row that are being freed for one value.
   struct Stretch {
-    uint32_t first = 0;
+    PageRun pages;
     std::vector<WriteId> in_the_way;
+    std::vector<WriteId> to_move;
   };
 
-  bool clear_stretch(uint64_t pages);  // False if it finds none.
-  std::optional<Stretch> find_stretch(uint64_t pages) const;
+  bool clear_stretch(uint32_t pages, bool is_for_pin);  // False if it finds none.
+  std::optional<Stretch> find_stretch(uint32_t pages, bool may_move_pins) const;
+  bool can_move(const DiskCopy& copy, uint64_t for_pages) const;
   bool gives_way(const DiskCopy& copy, uint64_t to_pages) const;
   void displace(DiskCopy& copy);
   uint64_t pages_coming() const;

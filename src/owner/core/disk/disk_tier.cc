@@ -31,7 +31,7 @@ protocol::Fill DiskTier::complete(protocol::Fill fill, bool is_reclaiming) const
   if (disk.pages() > 0) {
     const bool strands_copies = operations_.is_unreadable() && disk.is_any_alone();
     fill.disk = strands_copies ? kStranding : operations_.is_sound() ? kSound : kUnwritable;
-    fill.lacks_kept_disk = operations_.state() == protocol::DiskState::kUnusable && !is_reclaiming;
+    fill.lacks_kept_disk = report().lacks_kept_disk() && !is_reclaiming;
     fill.disk_room = percent_of(disk.free_pages(), disk.pages());
   }
   return fill;
@@ -43,6 +43,7 @@ protocol::DiskReport DiskTier::report() const {
   report.state = operations_.state();
   report.size_bytes = disk.pages() * kDiskPageBytes;
   report.saved_bytes = disk.bytes_in(DiskStage::kSaved) + disk.bytes_in(DiskStage::kEvicting);
+  report.shared_bytes = report.saved_bytes - disk.bytes_alone();
   report.copies = disk.count(DiskStage::kSaved) + disk.count(DiskStage::kEvicting);
   return report;
 }

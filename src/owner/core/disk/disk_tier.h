@@ -26,13 +26,21 @@ class DiskTier {
   // Its rows are restored and its label is written, so the disk may be used.
   void begin() { operations_.begin(); }
   void give_up() { operations_.give_up(); }
+  void set_stand_in(bool is_stand_in) { context_.counters.disk->is_stand_in = is_stand_in; }
 
   UnsyncedWrites& unsynced() { return operations_.unsynced(); }
   Loader& loader() { return loader_; }
   DiskEvictor& evictor() { return evictor_; }
   WriteBehind& write_behind() { return write_behind_; }
 
-  void sync(const DiskLabel& label) { operations_.sync(label); }
+  void sync(const DiskLabel& label) {
+    write_behind_.finish_moves();
+    operations_.sync(label);
+  }
+  // Whether writes wait for room that only a sync can free.
+  bool awaits_sync() const {
+    return !copies_.disk().superseded().empty() && is_working() && is_durable();
+  }
   // False if the operation was that.
   bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
   // Calls `done`, never at once, when the copy has been read, or that has failed.

@@ -35,6 +35,20 @@ std::optional<PageRuns> PageAllocator::allocate(uint32_t pages) {
   return runs;
 }
 
+std::optional<PageRuns> PageAllocator::allocate_outside(PageRun stretch, uint32_t pages) {
+  const uint32_t end = stretch.first + stretch.count;
+  PageRuns within;
+  for (auto free = begin_by_end_.upper_bound(stretch.first);
+       stretch.count > 0 && free != begin_by_end_.end() && free->second < end; ++free) {
+    const uint32_t first = std::max(free->second, stretch.first);
+    within.push_back({first, std::min(free->first, end) - first});
+  }
+  POOLKV_CHECK(take(within));
+  std::optional<PageRuns> runs = allocate(pages);
+  release(within);
+  return runs;
+}
+
 bool PageAllocator::take(const PageRuns& runs) {
   const auto* missing = std::ranges::find_if(runs, [&](PageRun run) { return !take(run); });
   if (missing != runs.end()) {

@@ -15,6 +15,7 @@ class PageAllocator {
   uint32_t free_pages() const { return free_pages_; }
 
   std::optional<PageRuns> allocate(uint32_t pages);
+  std::optional<PageRuns> allocate_outside(PageRun stretch, uint32_t pages);
   void resume_at(uint32_t page) { next_page_ = page; }
   // Takes these very pages, or nothing if one of them is not free.
   [[nodiscard]] bool take(const PageRuns& runs);

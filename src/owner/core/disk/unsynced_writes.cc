@@ -1,5 +1,7 @@
 #include "owner/core/disk/unsynced_writes.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -10,11 +12,12 @@ constexpr size_t kRowsReadBackAtOnce = 8;
 
 void UnsyncedWrites::on_synced(DiskResult result) {
   has_failed_ = result != DiskResult::kDone;
-  if (has_failed_) {
+  if (has_failed_ && enforced(Safeguard::kDoubtFailedSyncs)) {
     for (Rows* rows : {&written_, &covered_, &due_}) {
       doubted_.merge(std::exchange(*rows, {}));
     }
   } else {
+    covered_.clear();
     due_.merge(std::exchange(doubted_, {}));
   }
 }

@@ -18,6 +18,9 @@ class UnsyncedWrites {
   std::optional<DiskRowId> take_doubted();
   void on_read_back(DiskRowId row, bool is_settled);
 
+  bool is_durable(DiskRowId row) const {
+    return are_trusted() && !written_.contains(row) && !covered_.contains(row);
+  }
   bool has_failed_latest_sync() const { return has_failed_; }
   // Whether the next good sync would leave every copy durable.
   bool are_trusted() const {

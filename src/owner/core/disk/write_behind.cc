@@ -1,5 +1,7 @@
 #include "owner/core/disk/write_behind.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 void WriteBehind::offer(const DiskCandidate& candidate) {
@@ -45,7 +47,25 @@ std::span<const WriteId> WriteBehind::unfit() const {
   return is_lap_conclusive_ ? unfit_ : std::span<const WriteId>();
 }
 
+void WriteBehind::finish_moves() {
+  for (auto next = disk_.superseded().begin(); next != disk_.superseded().end();) {
+    DiskCopy& former = disk_.at(*next);
+    const WriteId value = former.row.value.id;
+    const DiskCopy* moved = disk_.find(value);
+    if (moved == nullptr && copies_.is_saved_in_memory(value)) {
+      const Copy& twin = *copies_.peek(value);
+      disk_.reinstate(former);
+      copies_.apply_record_on_disk(twin.record(), copies_.has_current_grant(twin));
+    } else if (moved == nullptr || !enforced(Safeguard::kKeepMovedRows) ||
+               (moved->is_saved() && operations_.unsynced().is_durable(moved->row.id))) {
+      disk_.end(former);
+    }
+    next = disk_.superseded().upper_bound(former.row.id);
+  }
+}
+
 void WriteBehind::poll() {
+  finish_moves();
   for (; !repaired_.empty(); repaired_.pop_front()) {
     if (!may_write()) {
       queue(repaired_.front()->value);  // A disk that is out of order holds up no repair.
@@ -79,21 +99,39 @@ bool WriteBehind::try_write(WriteId value) {
   DiskCopy* copy = may_push || is_writing_out_
                        ? disk_.add(source->record(), source->grant, copies_.age_of(*source))
                        : nullptr;
-  if (copy == nullptr && !(may_push && evictor_.make_room(std::max(pages, 1U)))) {
+  if (copy == nullptr &&
+      !(may_push && evictor_.make_room(std::max(pages, 1U), source->pinned) && move_pins())) {
     skip(*source);
     return true;
   }
   if (copy == nullptr) {
     return false;
   }
-  is_lap_conclusive_ = false;
   evictor_.make_room(0);
+  write(source, *copy);
+  return true;
+}
+
+bool WriteBehind::move_pins() {
+  while (DiskCopy* pin = window_.has_room() ? evictor_.take_pin_to_move() : nullptr) {
+    DiskCopy* moved = disk_.move_out_of(evictor_.stretch(), *pin);
+    if (moved == nullptr) {
+      evictor_.give_up_stretch();
+      return false;
+    }
+    write(copies_.find(moved->row.value.id), *moved);
+  }
+  return true;
+}
+
+void WriteBehind::write(const Hold& source, DiskCopy& copy) {
+  is_lap_conclusive_ = false;
+  copy.was_written_out = is_writing_out_;
   window_.enter(source->value.size);
-  operations_.write(*copy, *source->extent,
+  operations_.write(copy, *source->extent,
                     [this, source](DiskCopy& written, std::optional<DiskResult> result) {
                       on_written(*source, written, result);
                     });
-  return true;
 }
 
 bool WriteBehind::may_push_out_others(const Copy& source) const {

@@ -35,6 +35,8 @@ class WriteBehind {
   // since it began.
   std::span<const WriteId> unfit() const;
   void poll();
+  // Frees the rows that pins have left. Call it before each sync too, since a pin may have ended.
+  void finish_moves();
 
   uint64_t finished_writes() const { return finished_writes_; }
   bool has_repaired_waiting() const { return !repaired_.empty(); }
@@ -51,6 +53,8 @@ class WriteBehind {
   void queue(const protocol::Value& value);
   // False if it has to wait.
   bool try_write(WriteId value);
+  bool move_pins();  // False if one of them has nowhere to go.
+  void write(const Hold& source, DiskCopy& copy);
   bool may_push_out_others(const Copy& source) const;
   void skip(const Copy& source);
   void on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result);

@@ -82,6 +82,7 @@ class MasterLinks {
   bool has_every_lease(Time now) const { return unleased_shards(now).empty(); }
   // How many shards have had some value short of copies ever since this owner joined.
   size_t shards_never_whole() const;
+  void forget_wholeness(GroupId shard) { groups_[raw(shard)].has_been_whole = false; }
   bool is_every_value_readable() const;
   bool can_ask(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.

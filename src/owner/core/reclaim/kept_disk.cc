@@ -13,6 +13,16 @@ constexpr uint64_t kPagesOpenedPerSecond = 128 * kGiB / kDiskPageBytes;
 // Holders that have lost their power with this one still count as live for a while.
 constexpr Duration kTimeToNoticeDeaths = 3 * protocol::kSilentAfter;
 
+// A run that never finished reclaiming has not said whether it used a disk.
+protocol::UnusedDisk disk_of_predecessors(const protocol::KeptPool& pool) {
+  const protocol::UnusedDisk told =
+      enforced(Safeguard::kTellOfUnusedDisk) ? *pool.unused_disk : protocol::UnusedDisk{};
+  if (pool.awaited.empty() || (told.is_none && pool.awaited.size() == 1)) {
+    return {.is_none = true};
+  }
+  return {.writer = told.writer != Incarnation{} ? told.writer : pool.awaited.front()};
+}
+
 }  // namespace
 
 KeptDisk::KeptDisk(Context& context, MasterLinks& links, Fleet& fleet, DiskCopies& copies,
@@ -65,21 +75,27 @@ void KeptDisk::examine() {
     give_up();
     return;
   }
-  if (protocol::PoolId{label_.id} == fleet_.pool()) {
-    copies_.restore(std::move(rows));
-  } else if (is_awaited()) {
+  const bool is_of_pool = protocol::PoolId{label_.id} == fleet_.pool();
+  if (is_of_pool) {
+    copies_.restore(std::exchange(rows, {}));
+    awaits_unread_disk_ &= label_.writer < sought_->writer && enforced(Safeguard::kCheckDiskWriter);
+  } else {
+    label_.writer = {};
+  }
+  if (awaits_unread_disk_) {
     context_.host.on_disk_dropped(
-        "it is not the one that the last run had. It is used once every value can be read on other "
-        "hosts. If some cannot, mount that one and restart this owner, or give its values up with "
-        "--fresh");
-    stage_ = Stage::kStandIn;
-    usable_by_ = context_.now + kTimeToNoticeDeaths;
-    tier_.give_up();
-    return;
+        "another is in its place, or it is not mounted. If the other hosts cannot make up for its "
+        "copies, mount it and restart this owner, or give them up with --fresh");
   } else if (!rows.empty()) {
     context_.host.on_disk_dropped("its owner has run without it since");
   }
-  take_over();
+  if (awaits_unread_disk_ && !is_of_pool) {
+    stage_ = Stage::kSetAside;
+    usable_by_ = context_.now + kTimeToNoticeDeaths;
+    tier_.give_up();
+  } else {
+    take_over();
+  }
 }
 
 void KeptDisk::take_over() {
@@ -115,19 +131,31 @@ void KeptDisk::poll() {
   if (fleet_.find(context_.self) == nullptr) {
     return;
   }
+  if (!sought_) {
+    sought_ =
+        awaits_unread_disk_ ? disk_of_predecessors(pool()) : protocol::UnusedDisk{.is_none = true};
+    awaits_unread_disk_ = !sought_->is_none;
+  }
   if (stage_ == Stage::kOpened) {
     examine();
   }
-  if (verdict_ != Verdict::kDrop && reviews_.due(context_.now)) {
+  if ((verdict_ != Verdict::kDrop || awaits_unread_disk_) && reviews_.due(context_.now)) {
     review();
   }
-  if (stage_ == Stage::kStandIn && verdict_ == Verdict::kDrop) {
+  // Repair may need a new drive's room. But if no holder of some value has its disk, it is likelier
+  // that the mounts are late, and they would cover whatever was written meanwhile.
+  if (stage_ == Stage::kSetAside &&
+      (!awaits_unread_disk_ || (context_.now >= usable_by_ && links_.is_every_value_readable()))) {
+    awaits_unread_disk_ &= enforced(Safeguard::kAwaitBesideStandIn);
     take_over();
   }
+  tier_.set_stand_in(is_stand_in());
   fleet_.set_disk_kept(stage_ != Stage::kUnused);  // It has registered as an heir all the same.
   read_back_doubted();
+  const bool is_urgent =
+      tier_.awaits_sync() || (!awaits_unread_disk_ && label_.writer != context_.self);
   if ((stage_ == Stage::kOwn || stage_ == Stage::kTakingOver) && !syncing_ &&
-      (must_close_ ? is_closing() : syncs_.due(context_.now))) {
+      (must_close_ ? is_closing() : syncs_.due(context_.now) || is_urgent)) {
     sync();
   }
 }
@@ -143,43 +171,58 @@ void KeptDisk::read_back_doubted() {
   }
 }
 
-bool KeptDisk::is_awaited() const {
-  return !fleet_.find(context_.self)->pool->awaited.empty();
+bool KeptDisk::is_stand_in() const {
+  return awaits_unread_disk_ &&
+         (stage_ == Stage::kSetAside || stage_ == Stage::kTakingOver || stage_ == Stage::kOwn);
+}
+
+bool KeptDisk::may_have_kept_pool() const {
+  const protocol::Member* self = awaits_unread_disk_ ? fleet_.find(context_.self) : nullptr;
+  return self != nullptr && *self->pool->unused_disk == protocol::UnusedDisk{};
+}
+
+// A disk that is still opening may yet be used, sooner than the root could hear of that.
+protocol::UnusedDisk KeptDisk::unused_disk() const {
+  if (!sought_ || fleet_.pool() == protocol::PoolId{} || context_.format < Format::k12) {
+    return {};
+  }
+  const bool is_unused = sought_->is_none ? stage_ == Stage::kUnused : stage_ != Stage::kOwn;
+  return is_unused ? *sought_ : protocol::UnusedDisk{};
 }
 
 // No timer ends the wait for a disk, which may have last copies. But once every shard has had all
 // its copies, no record names a predecessor any more.
 void KeptDisk::review() {
-  const protocol::KeptPool& pool = *fleet_.find(context_.self)->pool;
-  const bool is_empty = stage_ == Stage::kOwn && copies_.count(DiskStage::kFound) == 0;
-  if (is_empty || !is_awaited() || (is_unread() && !enforced(Safeguard::kAwaitUnreadDisk))) {
+  const bool is_held_up = asks_for_order_at_ != Time::max() || is_unread() ||
+                          (context_.now >= usable_by_ && !tier_.is_working());
+  if (pool().awaited.empty() || (is_held_up && links_.shards_never_whole() == 0) ||
+      (is_unread() && !enforced(Safeguard::kAwaitUnreadDisk))) {
+    awaits_unread_disk_ = false;
     verdict_ = Verdict::kDrop;
-    return;
+  } else if (stage_ == Stage::kUnused ||
+             (stage_ == Stage::kOwn && copies_.count(DiskStage::kFound) == 0)) {
+    verdict_ = Verdict::kDrop;
+  } else if (stage_ == Stage::kOwn) {
+    review_doubt();
   }
+}
+
+void KeptDisk::review_doubt() {
   // With each lease it has seen a commit that is later than any that the disk has forgotten.
-  if (stage_ == Stage::kOwn && !is_vouched_for_ && links_.has_every_lease(context_.now)) {
-    is_vouched_for_ = pool.may_reclaim_disk ||
+  if (!is_vouched_for_ && links_.has_every_lease(context_.now)) {
+    is_vouched_for_ = pool().may_reclaim_disk ||
                       links_.runs().are_most_voters(label_.master_runs, context_.settings.shards);
     // The leaders answer first, and the other masters may yet vouch for it.
     asks_for_order_at_ =
         is_vouched_for_ ? Time::max()
                         : std::min(asks_for_order_at_, context_.now + protocol::kCheckInTimeout);
   }
-  const bool is_held_up = asks_for_order_at_ != Time::max() || is_unread() ||
-                          (context_.now >= usable_by_ && !tier_.is_working());
-  // Repair may need a new drive's room, so that waits only while the old one may have a last copy.
-  const bool is_replaced =
-      stage_ == Stage::kStandIn && context_.now >= usable_by_ && links_.is_every_value_readable();
-  if (is_replaced || (is_held_up && links_.shards_never_whole() == 0)) {
-    verdict_ = Verdict::kDrop;
-  } else if (stage_ == Stage::kOwn && is_vouched_for_) {
-    verdict_ = Verdict::kReclaim;
-  }
+  verdict_ = is_vouched_for_ ? Verdict::kReclaim : Verdict::kPending;
 }
 
 // An old copy of a disk may have been closed too.
 bool KeptDisk::was_closed_by_last_run() const {
-  const std::vector<Incarnation>& awaited = fleet_.find(context_.self)->pool->awaited;
+  const std::vector<Incarnation>& awaited = pool().awaited;
   const bool is_latest = !awaited.empty() && awaited.back() == label_.writer;
   return label_.is_closed_cleanly && !is_late_ &&
          (is_latest || !enforced(Safeguard::kDoubtOldDisk));
@@ -195,7 +238,8 @@ void KeptDisk::sync() {
   }
   label_ = {.id = raw(fleet_.pool()),
             .fleet = links_.fleet_selector().fleet(),
-            .writer = context_.self,
+            .writer = is_stand_in() && enforced(Safeguard::kSignNoStandIn) ? label_.writer
+                                                                           : context_.self,
             .observed_commits = links_.observed_commits(),
             .is_closed_cleanly = must_close_ && !is_in_doubt,
             .master_runs = std::move(runs)};
@@ -204,7 +248,7 @@ void KeptDisk::sync() {
 }
 
 bool KeptDisk::outlives_run() const {
-  return stage_ == Stage::kOwn && tier_.is_durable() && fleet_.is_pool_known();
+  return stage_ == Stage::kOwn && is_sound() && fleet_.is_pool_known();
 }
 
 bool KeptDisk::is_closing() const {

@@ -16,6 +16,10 @@ namespace poolkv::owner {
 // Not to have seen the copies is no proof that they are gone. So the predecessors stay awaited
 // while the disk cannot be used, or is not the one that they had: until no value depends on them
 // any more, or an operator gives them up.
+//
+// The label's writer tells which disk that is. Any other is a *stand-in*, such as a new drive, or
+// the folder under a mount point. It may be used meanwhile, but no stop counts on it, and its label
+// names no new writer: or the next run would take it for the one that is awaited.
 class KeptDisk {
  public:
   // What is to become of the rows that earlier runs have left.
@@ -28,6 +32,11 @@ class KeptDisk {
   void poll();
 
   Verdict verdict() const { return verdict_; }
+  // Whether the predecessors may have left copies on a disk that this run has not read.
+  bool awaits_unread_disk() const { return awaits_unread_disk_; }
+  // Whether that disk may also have the copies that the pool has kept.
+  bool may_have_kept_pool() const;
+  protocol::UnusedDisk unused_disk() const;
   bool awaits_order() const {
     return context_.now >= asks_for_order_at_ && verdict_ == Verdict::kPending;
   }
@@ -46,8 +55,7 @@ class KeptDisk {
     kUnopened,
     kOpening,
     kOpened,
-    kStandIn,  // It is not the awaited one, and gets no label, or the next run would take it for
-               // that.
+    kSetAside,  // It has nothing of this pool, and is left as it is for now.
     kTakingOver,
     kOwn,
     kUnused,
@@ -59,8 +67,10 @@ class KeptDisk {
   void take_over();
   void give_up();
   void review();
-  bool is_unread() const { return stage_ == Stage::kUnused || stage_ == Stage::kStandIn; }
-  bool is_awaited() const;
+  void review_doubt();
+  bool is_stand_in() const;
+  bool is_unread() const { return stage_ == Stage::kUnused || is_stand_in(); }
+  const protocol::KeptPool& pool() const { return *fleet_.find(context_.self)->pool; }
   bool was_closed_by_last_run() const;
   void sync();
   void read_back_doubted();
@@ -79,6 +89,8 @@ class KeptDisk {
 
   Ticker reviews_{25ms};
   Verdict verdict_;
+  bool awaits_unread_disk_ = context_.drive != nullptr;
+  std::optional<protocol::UnusedDisk> sought_;  // Known once this run has registered.
   bool is_vouched_for_ = false;
   Time asks_for_order_at_ = Time::max();
 

@@ -53,6 +53,7 @@ void Reclaimer::on_answer(GroupId shard, WriteId value) {
   Copy& copy = *answered.mapped().copy;
   if (copy.role == Role::kSaved) {
     ++*context_.counters.reclaimed_copies;
+    copy.is_inherited = true;
   } else if (copy.offers == 1) {  // Otherwise a repair has taken it up.
     copies_.give_up_grant(copy);
     copies_.end(copy);
@@ -90,6 +91,7 @@ bool Reclaimer::is_over() const {
     return true;
   }
   return has_begun_ && kept_disk_.verdict() != KeptDisk::Verdict::kPending &&
+         !kept_disk_.awaits_unread_disk() &&
          unreclaimed() == (enforced(Safeguard::kAwaitLastClaim) ? 0 : claimed_.size());
 }
 

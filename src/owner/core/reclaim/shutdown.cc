@@ -81,7 +81,8 @@ void Shutdown::step(bool is_overdue) {
     fleet_.bypass_disk(false);
   }
   if (fleet_.leaves_values_on_disk()
-          ? is_disk_ready && is_announced() && are_pins_seen_to(is_overdue, does_nobody_take)
+          ? is_disk_ready && is_announced() && are_pins_seen_to(is_overdue, does_nobody_take) &&
+                (read_backs_.try_to_finish() || is_overdue)
           : drain_.may_go(is_overdue)) {
     close();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/reclaim/kept_disk.h"
+#include "owner/core/reclaim/read_backs.h"
 #include "owner/core/repair/graceful_stop.h"
 
 namespace poolkv::owner {
@@ -16,14 +17,15 @@ namespace poolkv::owner {
 class Shutdown {
  public:
   Shutdown(Context& context, MasterLinks& links, Fleet& fleet, const Copies& copies,
-           WriteBehind& write_behind, KeptDisk& disk, GracefulStop& drain)
+           WriteBehind& write_behind, KeptDisk& disk, GracefulStop& drain, ReadBacks& read_backs)
       : context_(context),
         links_(links),
         fleet_(fleet),
         copies_(copies),
         write_behind_(write_behind),
         disk_(disk),
-        drain_(drain) {}
+        drain_(drain),
+        read_backs_(read_backs) {}
 
   void begin();
   // Call it several times a second. `is_overdue` says that the time for moving values is over. Once
@@ -63,6 +65,7 @@ class Shutdown {
   WriteBehind& write_behind_;
   KeptDisk& disk_;
   GracefulStop& drain_;
+  ReadBacks& read_backs_;
 
   Stage stage_ = Stage::kServing;
   Time announced_by_;

@@ -247,7 +247,7 @@ bool GracefulStop::may_be_last(size_t place) const {
   const auto is_elsewhere = [&](const Saved& saved) {
     const auto has_it = [&](Incarnation one) {
       return can_count_on(one, saved.record.value.id) ||
-             can_count_on_disk_of(one, saved.record.value.key);
+             closed_disks_.can_count_on(one, saved.record.value);
     };
     // An old record may name a holder that has been dismissed, and has not heard of that either.
     return (saved.is_current || !enforced(Safeguard::kLeaveOnCurrentRecords)) &&
@@ -274,13 +274,6 @@ bool GracefulStop::can_count_on(Incarnation holder, WriteId value) const {
   const auto word = partner.values.find(value);
   return partner.asked_at > last_answered_ && context_.now < partner.asked_at + kAnswerGoodFor &&
          word != partner.values.end() && word->second == Word::kHasReadIt;
-}
-
-// A last resort, since nobody can read that copy now, and its machine may have gone for good.
-bool GracefulStop::can_count_on_disk_of(Incarnation holder, const Digest& key) const {
-  const protocol::Member* member = fleet_.live_machines() == 0 ? fleet_.find(holder) : nullptr;
-  return member != nullptr && holder != context_.self && fleet_.knows_every_fence(key) &&
-         *member->pool->is_all_on_disk;
 }
 
 }  // namespace poolkv::owner

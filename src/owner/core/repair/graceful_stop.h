@@ -9,6 +9,7 @@
 #include "owner/core/copies/copies.h"
 #include "owner/core/integrity/verifier.h"
 #include "owner/core/peers/fleet.h"
+#include "owner/core/reclaim/closed_disks.h"
 
 namespace poolkv::owner {
 
@@ -21,8 +22,13 @@ namespace poolkv::owner {
 // each other, each has asked later than the one before, and the chain cannot be a circle.
 class GracefulStop {
  public:
-  GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
-      : context_(context), fleet_(fleet), copies_(copies), verifier_(verifier) {}
+  GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier,
+               const ClosedDisks& closed_disks)
+      : context_(context),
+        fleet_(fleet),
+        copies_(copies),
+        verifier_(verifier),
+        closed_disks_(closed_disks) {}
 
   // Once the masters have been asked to move its values away. While it means to leave them on its
   // disk, only pins are to move, and `may_go` judges only those.
@@ -80,12 +86,12 @@ class GracefulStop {
   bool may_yet_move(size_t place) const;
   bool may_be_last(size_t place) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
-  bool can_count_on_disk_of(Incarnation holder, const Digest& key) const;
 
   const Context& context_;
   Fleet& fleet_;
   Copies& copies_;
   Verifier& verifier_;
+  const ClosedDisks& closed_disks_;
   Stage stage_ = Stage::kServing;
   Time began_;
   Time last_answered_;

@@ -160,6 +160,12 @@ void Repairs::decline(const Digest& key) {
 void Repairs::adopt(const Hold& copy, Incarnation replaces) {
   const protocol::Value& value = copy->value;
   under_way_.at(value.id) = Offer(copy);
+  if (copy->role == Role::kCached) {  // This owner's own put has been answered meanwhile.
+    copy->role = Role::kPending;
+    copies_.refresh(*copy);
+  }
+  const protocol::Member* self = fleet_.find(context_.self);
+  copy->is_inherited = self != nullptr && std::ranges::count(self->pool->awaited, replaces) > 0;
   const WriteId id = writes_.begin(value.key);
   writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, replaces},
                  [this, copy](protocol::WriteOutcome /*outcome*/) {

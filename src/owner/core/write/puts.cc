@@ -511,10 +511,11 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
     ++context_.counters.refused_puts;
   }
   discard_copies(put, applied ? put.commit.holders : protocol::Holders{});
-  if (applied) {
-    revalidator_.keep_as_cache(*put.copy, Role::kPending);
-  } else {
+  put.offer = {};
+  if (!applied) {
     copies_.end(*put.copy);
+  } else if (put.copy->offers == 0) {  // Otherwise a repair has taken it up.
+    revalidator_.keep_as_cache(*put.copy, Role::kPending);
   }
 }
 

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "owner/core/reclaim/kept_disk.h"
+
+namespace poolkv::owner {
+
+// What this owner may leave to the disks of holders that have shut down before it. Nobody can read
+// those any more. So before each closes, it is asked to read the values that this owner's own stop
+// could end: those in memory that are not safe on its own disk. ReadBacks is their side.
+class ClosedDisks {
+ public:
+  ClosedDisks(const Context& context, Fleet& fleet, const Copies& copies, const DiskTier& tier,
+              const KeptDisk& own_disk)
+      : context_(context), fleet_(fleet), copies_(copies), tier_(tier), own_disk_(own_disk) {}
+
+  void on_closing(const protocol::Closing& closing);
+  // A last resort, since that holder's machine may have gone for good.
+  bool can_count_on(Incarnation holder, const protocol::Value& value) const;
+
+ private:
+  struct Disk {
+    absl::btree_set<WriteId> wanted;
+    absl::flat_hash_map<WriteId, bool> is_good;  // Of all that were ever wanted.
+  };
+
+  void find_wanted(Incarnation holder, Disk& disk) const;
+  bool is_written(WriteId value) const;
+
+  const Context& context_;
+  Fleet& fleet_;
+  const Copies& copies_;
+  const DiskTier& tier_;
+  const KeptDisk& own_disk_;
+  std::map<Incarnation, Disk> disks_;
+};
+
+}  // namespace poolkv::owner

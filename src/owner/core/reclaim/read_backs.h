@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "owner/core/disk/disk_tier.h"
+#include "owner/core/peers/fleet.h"
+
+namespace poolkv::owner {
+
+// Before an owner closes its disk, it reads the copies that other holders may come to count on.
+// ClosedDisks is their side.
+class ReadBacks {
+ public:
+  ReadBacks(const Context& context, Fleet& fleet, Copies& copies, DiskTier& tier)
+      : context_(context), fleet_(fleet), copies_(copies), tier_(tier) {}
+
+  // Call it several times a second, once all is written. True when nobody wants more.
+  bool try_to_finish();
+  void on_request(const protocol::ReadBack& request);
+
+ private:
+  struct Partner {
+    Time heard_at;
+    Time asked_at = Time::min();
+    std::vector<WriteId> to_read;
+    size_t being_read = 0;
+    protocol::Closing question;
+    bool is_content = false;
+
+    bool is_being_served() const { return being_read > 0 || !to_read.empty(); }
+  };
+
+  void find_partners();
+  bool may_answer(Incarnation holder, const Partner& partner) const;
+  void serve(Incarnation holder, Partner& partner);
+  void judge(WriteId value, Partner& partner) const;
+  void ask(Incarnation holder, Partner& partner);
+
+  const Context& context_;
+  Fleet& fleet_;
+  Copies& copies_;
+  DiskTier& tier_;
+  bool has_begun_ = false;
+  std::map<Incarnation, Partner> partners_;
+};
+
+}  // namespace poolkv::owner
