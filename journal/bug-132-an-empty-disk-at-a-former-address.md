@@ -2,8 +2,6 @@
 
 **Found by** a review of the fixes of bugs [99](bug-99-old-hosts-lose-each-other.md) and [117](bug-117-owners-lose-the-masters.md).
 
-**Partly open.** A master that has no state yet still does it.
-
 **How it showed.** A master's host was replaced, and a newcomer to a second fleet, with the same credentials, was started at the old address. The first fleet reached it before its own did.
 Its own fleet then refused it for good, as a master of another. It got no vote in either, and nothing was lost.
 
@@ -15,9 +13,11 @@ Its own fleet then refused it for good, as a master of another. It got no vote i
 
 **The cost.** An empty disk that only the others' command lines name, and whose own names none of them, meets the fleet only after `add-master`. It had no part before that anyway. No format changed.
 
-**What is left.** A tester of the fix started a master on an empty disk, with the former address in its `--masters`. Until it has the root's state it takes that list for current, and passes on the cluster id that it has just been told.
-It could keep silent to empty disks until then, but a founding and a reset both need masters without a root to meet empty ones, so we left that untried.
-`test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its_list` is expected to fail.
+**The second fix.** A tester of the first started a master on an empty disk, with the former address in its `--masters`. Until it had the root's state it took that list for current, and passed on the cluster id
+that it had just been told. A dialler now speaks first only if it has the root's state or is a founder, and only to the very name that the root has at that address.
+The test is `test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its_list`.
+
+**What nothing can tell.** A master that has missed a replacement, and finds an empty disk of the same name and credentials at the old address, takes it for a replaced disk.
 
 **What does not go wrong, by reading.** A master learns former addresses from the root, so it has its cluster id by then, and the other fleet refuses it. An owner takes news only from its own fleet,
 and a former address counts for nothing when it chooses a fleet or leaves one. An empty disk whose own `--masters` lead to another fleet still takes that one's id: nothing else tells it where it belongs.

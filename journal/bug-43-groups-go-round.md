@@ -49,3 +49,9 @@ Nothing was tried against the leases that are lost at the full rate ([scaling](s
 **The fifth fix** is [lanes](lanes.md#starved-masters), with link threads at the usual priority and laps that count recurring stalls. The test now first waits for the groups to go back to their places:
 it had counted those moves as changes of leader. We took its mark away too soon: of ten runs in a row on five cores of a busy VM, six passed.
 Two failed while other tests had the cores of the owners, with 82 changes of leader in one. Two failed for no reason that we found, with 691 of 900 links answered in time, and with one change of leader. So the mark is back.
+
+**The seventh fix.** A leader that heard everything 400 to 700 ms late went on beating, so nobody campaigned, and stepped down only after a second without a lease. By then the owners' leases had ended.
+It now hands over after 300 ms of such answers, if it has its cores and most of its peers are well. It tells the target to take over at once, since Raft would first wait for one more late answer.
+`NodeTest.SuchALeaderHandsOverInTimeForTheOwnersLeases` shows it, on simulated links only. The cost: if all links between masters are that slow for that long, groups move where they had only paused.
+
+**Still open.** Masters that are all run less often than a lease lasts cannot renew it. `test_masters_that_are_hardly_run_cost_no_lease` is expected to fail.

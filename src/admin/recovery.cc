@@ -140,7 +140,10 @@ Diagnosis diagnose(const Survey& survey) {
 }
 
 std::vector<RollCall> roll_calls(const Survey& survey) {
-  const bool may_advise = !diagnose(survey).stopped.empty() && strangers_in(survey).empty();
+  if (diagnose(survey).stopped.empty()) {
+    return {};  // A master that has just started waits for one only until it hears the leaders.
+  }
+  const bool may_advise = strangers_in(survey).empty();
   std::vector<RollCall> calls;
   for (const MasterStatus& answer : survey.answers) {
     if (answer.roll_call->awaited != protocol::Awaited{}) {

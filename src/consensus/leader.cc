@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kDeafAfter = 300ms;  // See Beat.
 // A new term costs every owner its grants, so a leader whose lease has lapsed only pauses at first.
 constexpr Duration kLongestPause = 1s;
+// One that is only answered late goes sooner, so that its successor renews the owners' leases in
+// time.
+constexpr Duration kLongestLateness = 300ms;
 constexpr Duration kHandoverLimit = 300ms;
 // Saving a large snapshot keeps a follower from answering, but it still needs the log.
 constexpr Duration kLogKeptFor = 10s;
@@ -243,6 +246,7 @@ void Leader::tick(Time now) {
   }
   Situation at = situation(now);
   at.is_blocked = is_blocked(now);
+  at.is_late = is_late(now);
   if (const std::optional<Transfer> transfer = choose_transfer(at, context_.random)) {
     hand_over(*transfer, now);
   } else if (phase_ == Phase::kServing) {
@@ -277,6 +281,7 @@ Situation Leader::situation(Time now) const {
           .lagging_replicas = lagging_replicas_,
           .elected = elected_,
           .poor_reach_since = poor_reach_since_,
+          .short_reach_since = short_reach_since_,
           .is_serving = phase_ == Phase::kServing,
           .now = now};
 }
@@ -288,14 +293,26 @@ bool Leader::is_blocked(Time now) {
                                               could_commit_ + kLongestBlockage + context_.patience;
 }
 
+bool Leader::is_late(Time now) {
+  const bool is_answered = now < quorum_time(&Follower::heard, now) + kOwnStall;
+  keep_since(late_since_, now >= lease_end_ && is_answered && !context_.is_short_of_cores(now),
+             now);
+  return late_since_ && now >= *late_since_ + kLongestLateness + context_.patience;
+}
+
 void Leader::compare_reach(Time now) {
   const uint32_t best = best_reach(situation(now));
+  const uint32_t usual = usual_reach(situation(now));
   for (auto& [master, follower] : followers_) {
-    if (!is_good_reach(follower.candidacy.reach, best)) {
-      follower.candidacy.lacked_reach_at = now;
+    Candidacy& candidacy = follower.candidacy;
+    keep_since(candidacy.short_reach_since, candidacy.reach < usual, now);
+    if (!is_good_reach(candidacy.reach, best) ||
+        now >= candidacy.short_reach_since.value_or(now) + kShortReachOfTargetFor) {
+      candidacy.lacked_reach_at = now;
     }
   }
   keep_since(poor_reach_since_, is_poor_reach(context_.reach, best), now);
+  keep_since(short_reach_since_, context_.reach < usual && !context_.is_short_of_cores(now), now);
 }
 
 // The target's election overrides the followers' promises, however late it comes. So the lease
@@ -310,6 +327,12 @@ void Leader::hand_over(const Transfer& transfer, Time now) {
   transfer_target_ = transfer.target;
   context_.peers.send(transfer.target, {group_, Bequest{term_}});
   raft_.hand_over(transfer.target);
+  if (late_since_) {  // Raft would first wait to hear that the target has what it has been sent.
+    take_over_ = RaftMessage{.type = RaftType::kTimeoutNow,
+                             .from = context_.options.self,
+                             .to = transfer.target,
+                             .term = term_};
+  }
   give_up_at_ = now + kHandoverLimit;
   context_.next_rebalance = now + kTick;
   ++context_.counters.handovers;

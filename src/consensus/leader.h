@@ -51,6 +51,7 @@ class Leader {
   void send_snapshot(MasterId master, Follower& follower, Time now);
   Situation situation(Time now) const;
   bool is_blocked(Time now);
+  bool is_late(Time now);
   void compare_reach(Time now);
   void hand_over(const Transfer& transfer, Time now);
 
@@ -70,6 +71,8 @@ class Leader {
   std::optional<MasterId> transfer_target_;
   std::optional<RaftMessage> take_over_;
   std::optional<Time> poor_reach_since_;
+  std::optional<Time> short_reach_since_;
+  std::optional<Time> late_since_;
   Time could_write_;   // When its own disk last worked,
   Time could_commit_;  // and those of a quorum that it is in touch with.
   Time last_beat_;

@@ -145,6 +145,7 @@ struct Chunk {
   uint32_t number = 0;
   bool is_end = false;  // Then it has no bytes.
   Bytes bytes;
+  Since<Format::k12, bool> is_continued;  // The next has more of the same chunk of the snapshot.
 };
 
 struct ChunkTaken {

@@ -158,6 +158,7 @@ class TransportEvents {
   virtual ~TransportEvents() = default;
 
   virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
+  virtual void on_summons(const std::string& /*address*/) {}  // See protocol/summons.h.
 
   // A run of them comes at once, and not between the copies of its values, each of which leaves the
   // caches cold. Only `serve` and `decline` are due now.

@@ -6,6 +6,7 @@
 #include "master/core/shard_state/snapshot_pieces.h"
 #include "master/daemon/introduction.h"
 #include "owner/disk/index_format.h"
+#include "protocol/summons.h"
 
 namespace poolkv::formats {
 namespace {
@@ -51,6 +52,9 @@ void record(Format format) {
     recorder.record<master::UsageNote>("master::UsageNote");
     recorder.record<owner::IndexHeader>("owner::IndexHeader");
     recorder.record<owner::StoredRow>("owner::StoredRow");
+  }
+  if (format >= Format::k12) {
+    recorder.record<protocol::Summons>("protocol::Summons");
   }
 }
 

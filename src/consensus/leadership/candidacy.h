@@ -41,6 +41,7 @@ struct Candidacy {
   bool is_backed = false;
   std::optional<Time> would_lead_since;
   uint32_t reach = 0;
+  std::optional<Time> short_reach_since;
   std::optional<Time> lacked_reach_at;  // Last.
   std::optional<Time> trailed_at;       // When a promise of it last came long after the quorum's.
   std::vector<MasterId> lagging_replicas;

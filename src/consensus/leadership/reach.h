@@ -20,7 +20,7 @@ constexpr uint32_t weigh_reach(uint32_t callers, bool is_in_step_with_root) {
 inline constexpr Duration kPoorReachFor = 1500ms;
 
 // A leader goes when a quarter of the callers would gain. A new leader costs all of them their
-// grants, so one bad host in a large fleet moves nothing.
+// grants, so for fewer it waits much longer: see kShortReachFor.
 constexpr bool is_poor_reach(uint64_t reach, uint64_t best) {
   return best > 0 && 4 * reach <= 3 * best;
 }
@@ -29,5 +29,12 @@ constexpr bool is_poor_reach(uint64_t reach, uint64_t best) {
 constexpr bool is_good_reach(uint64_t reach, uint64_t best) {
   return 10 * reach >= 9 * best;
 }
+
+// A master also gives way if it lacks any caller for this long, while most voters reach more. So a
+// caller is served while it is cut off from a minority, and no bad host heaps all groups on one
+// master.
+inline constexpr Duration kShortReachFor = 25s;
+// It gets no group back meanwhile. This is less than a target's probation.
+inline constexpr Duration kShortReachOfTargetFor = 750ms;
 
 }  // namespace poolkv::consensus

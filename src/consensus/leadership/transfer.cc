@@ -38,6 +38,13 @@ bool would_lead(const Situation& at, MasterId master, Duration proven_for = {}) 
   return since && at.now >= *since + proven_for;
 }
 
+uint32_t reach_of(const Situation& at, MasterId voter) {
+  if (voter == at.context.options.self) {
+    return at.context.would_lead ? at.context.reach : 0;
+  }
+  return would_lead(at, voter) ? candidacy_of(at, voter).reach : 0;
+}
+
 // And callers have reached it for as long.
 bool could_lead(const Situation& at, MasterId master, Duration proven_for = {}) {
   if (!would_lead(at, master, proven_for)) {
@@ -57,13 +64,16 @@ bool is_unreached(const Situation& at) {
   return at.poor_reach_since && at.now >= *at.poor_reach_since + kPoorReachFor;
 }
 
-// A starved or overworked master answers its callers late, and they then count as out of its reach.
-// But it may really be cut off as well, and nothing else would ever take its groups away.
+bool lacks_a_few_callers(const Situation& at) {
+  return at.short_reach_since && at.now >= *at.short_reach_since + kShortReachFor;
+}
+
+// A master that is short of cores may really be cut off as well, and nothing else would ever take
+// its groups away.
 bool must_go(const Situation& at) {
   const Context& own = at.context;
-  const bool is_slow = own.fitness.was_starved_lately(at.now) || own.keeps_callers_waiting;
-  const bool may_be_late =
-      is_unreached(at) && is_slow && at.now < *at.poor_reach_since + kLongestExcuse;
+  const bool may_be_late = is_unreached(at) && own.is_short_of_cores(at.now) &&
+                           at.now < *at.poor_reach_since + kLongestExcuse;
   return !own.would_lead || (is_unreached(at) && !may_be_late);
 }
 
@@ -81,7 +91,8 @@ bool is_worse_than_most(const Situation& at) {
   }
   // Mere overwork would follow the groups to their next leader.
   const bool is_cut_off = is_unreached(at) && !at.context.keeps_callers_waiting;
-  return (at.context.fitness.is_starved() || is_cut_off) && 2 * steady > answering;
+  return (at.context.fitness.is_starved() || is_cut_off || lacks_a_few_callers(at) || at.is_late) &&
+         2 * steady > answering;
 }
 
 // Whether a member other than `but` is among `some`, and not among `others`. The root also answers
@@ -180,7 +191,10 @@ std::string_view trouble_of(const Situation& at) {
   if (at.context.fitness.is_starved()) {
     return "it gets too little of its cores";
   }
-  if (!is_unreached(at)) {
+  if (at.is_late) {
+    return "it hears the other masters too late; check its machine and its network";
+  }
+  if (!is_unreached(at) && !lacks_a_few_callers(at)) {
     return {};
   }
   return at.context.hears_root
@@ -213,11 +227,21 @@ bool has_transfer_target(const Situation& at) {
 }
 
 uint32_t best_reach(const Situation& at) {
-  uint32_t best = at.context.would_lead ? at.context.reach : 0;
-  for (const auto& [master, follower] : at.followers) {
-    best = std::max(best, would_lead(at, master) ? follower.candidacy.reach : 0);
+  uint32_t best = 0;
+  for (const MasterId voter : at.members.voters) {
+    best = std::max(best, reach_of(at, voter));
   }
   return best;
+}
+
+uint32_t usual_reach(const Situation& at) {
+  uint32_t usual = 0;
+  for (const MasterId voter : at.members.voters) {
+    const uint32_t reach = reach_of(at, voter);
+    const auto has_as_much = [&](MasterId any) { return reach_of(at, any) >= reach; };
+    usual = reach > usual && has_quorum(at.members.voters, has_as_much) ? reach : usual;
+  }
+  return usual;
 }
 
 bool misses_any(const Situation& at, const std::vector<MasterId>& lagging_replicas) {

@@ -16,6 +16,8 @@ struct Situation {
   const LaggingReplicas& lagging_replicas;
   Time elected;
   std::optional<Time> poor_reach_since;
+  std::optional<Time> short_reach_since;
+  bool is_late = false;  // Promises go on coming, but too late for a lease.
   bool is_serving = false;
   bool is_blocked = false;  // It has its lease, but stalled disks keep it from committing.
   Time now;
@@ -32,6 +34,8 @@ std::optional<Transfer> choose_transfer(const Situation& at, Random& random);
 bool has_transfer_target(const Situation& at);
 // Among the leader and those that would lead.
 uint32_t best_reach(const Situation& at);
+// What a quorum of those has at least.
+uint32_t usual_reach(const Situation& at);
 // Whether the leader is out of touch with any of these members.
 bool misses_any(const Situation& at, const std::vector<MasterId>& lagging_replicas);
 

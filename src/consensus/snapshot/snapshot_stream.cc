@@ -4,7 +4,13 @@ namespace poolkv::consensus {
 namespace {
 
 constexpr int kMaxStreams = 2;
-constexpr uint32_t kChunksInFlight = 3;
+constexpr size_t kPieceBytes = 16 * kKiB;
+constexpr size_t kFirstWindow = 2;
+constexpr size_t kLargestWindow = 48;
+constexpr size_t kWindowOfWholeChunks = 3;  // Before format 12.
+// The window shrinks while pieces take longer. A link whose queue is some seconds long is ended.
+constexpr Duration kLongestQueue = 1s;
+constexpr size_t kLargestChunk = 64 * kMiB;
 // A stream may go without headway for the first in any case, and never for more than the second.
 constexpr Duration kLeastPatience = 1s;
 constexpr Duration kLongestSilence = 10s;
@@ -21,14 +27,19 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, Term term, Maste
       group_(group),
       to_(to),
       snapshot_(std::move(snapshot)),
-      next_{.term = term, .stream = context.random.next()} {
+      next_{.term = term, .stream = context.random.next()},
+      window_(kFirstWindow) {
   ++context_.snapshot_streams;
   fill_window(now);
 }
 
 void SnapshotSender::on_taken(const ChunkTaken& taken, Time now) {
   if (taken.stream == next_.stream && taken.number >= taken_ && taken.number < next_.number) {
-    taken_ = taken.number + 1;
+    for (; taken_ <= taken.number; ++taken_) {
+      const bool was_quick = now - sent_at_.front() < kLongestQueue;
+      window_ = std::clamp<size_t>(was_quick ? window_ + 1 : window_ - 1, 1, kLargestWindow);
+      sent_at_.pop_front();
+    }
     last_headway_ = now;
     fill_window(now);
   }
@@ -48,16 +59,29 @@ void SnapshotSender::fill_window(Time now) {
   if (next_.number == 0) {
     last_headway_ = now;  // The wait for the state machine is not the follower's fault.
   }
-  while (snapshot_ && snapshot_->is_ready() && next_.number - taken_ < kChunksInFlight) {
-    Chunk chunk = next_;
-    ++next_.number;
-    if (!snapshot_->next(chunk.bytes)) {
-      chunk.is_end = true;
-      chunk.bytes.clear();
-      snapshot_.reset();
-    }
-    context_.peers.send(to_, {group_, std::move(chunk)});
+  const size_t window = context_.log.format() >= Format::k12 ? window_ : kWindowOfWholeChunks;
+  while (snapshot_ && snapshot_->is_ready() && sent_at_.size() < window) {
+    context_.peers.send(to_, {group_, cut_piece()});
+    sent_at_.push_back(now);
   }
+}
+
+Chunk SnapshotSender::cut_piece() {
+  Chunk piece = next_;
+  ++next_.number;
+  if (unsent_.empty()) {
+    if (!snapshot_->next(chunk_)) {
+      snapshot_.reset();
+      piece.is_end = true;
+      return piece;
+    }
+    unsent_ = chunk_;
+  }
+  piece.is_continued = unsent_.size() > kPieceBytes && context_.log.format() >= Format::k12;
+  const ByteSpan bytes = *piece.is_continued ? unsent_.first(kPieceBytes) : unsent_;
+  piece.bytes.assign(bytes.begin(), bytes.end());
+  unsent_ = unsent_.subspan(bytes.size());
+  return piece;
 }
 
 bool SnapshotReceiver::add(const Chunk& chunk) {
@@ -65,7 +89,12 @@ bool SnapshotReceiver::add(const Chunk& chunk) {
     return false;
   }
   is_complete_ = chunk.is_end;
-  return is_complete_ ? intake_.header().has_value() : intake_.add(chunk.bytes);
+  if (is_complete_) {
+    return intake_.header().has_value() && pieces_.empty();
+  }
+  pieces_.insert(pieces_.end(), chunk.bytes.begin(), chunk.bytes.end());
+  return *chunk.is_continued ? pieces_.size() < kLargestChunk
+                             : intake_.add(std::exchange(pieces_, {}));
 }
 
 }  // namespace poolkv::consensus

@@ -1,6 +1,8 @@
-// A snapshot goes to a follower a few chunks at a time, so that it holds up neither the thread nor
-// the link. A stream that loses a chunk is given up, and another begins.
+// A snapshot goes to a follower in small pieces, and no faster than they arrive, so that it holds
+// up neither the thread nor the link. A stream that loses a chunk is given up, and another begins.
 #pragma once
+
+#include <deque>
 
 #include "consensus/context.h"
 #include "consensus/snapshot/snapshot.h"
@@ -25,12 +27,18 @@ class SnapshotSender {
   bool has_failed(Time answered, Time now) const;
 
  private:
+  Chunk cut_piece();
+
   Context& context_;
   GroupId group_;
   MasterId to_;
   std::unique_ptr<Snapshot> snapshot_;  // Null once its end has been sent.
   Chunk next_;
+  Bytes chunk_;
+  ByteSpan unsent_;  // Of that.
   uint32_t taken_ = 0;
+  std::deque<Time> sent_at_;  // Of each piece that is on its way.
+  size_t window_;             // How many may be.
   Time last_headway_;
 };
 
@@ -53,6 +61,7 @@ class SnapshotReceiver {
   Term term_;
   uint64_t stream_;
   uint32_t next_ = 0;
+  Bytes pieces_;  // Of a chunk that has yet to end.
   bool is_complete_ = false;
 };
 

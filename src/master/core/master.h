@@ -50,6 +50,14 @@ class Master : public consensus::Application {
   }
   uint64_t refused_reads() const;
 
+  // The owners that have no link to this master, and what they should be told of it.
+  struct Absentees {
+    protocol::FleetId fleet{};
+    std::string own_address;
+    std::set<std::string> addresses;
+  };
+  Absentees absentees() const;
+
   void set_zone(std::string zone) { zone_ = std::move(zone); }
   void set_stop_intent(protocol::StopIntent intent) { stop_intent_ = intent; }
   void set_spread_from(size_t owners) { context_.spread_from = owners; }

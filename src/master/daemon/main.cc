@@ -10,6 +10,7 @@
 #include "master/daemon/huge_pages.h"
 #include "master/daemon/order_reader.h"
 #include "master/daemon/stop_gate.h"
+#include "master/daemon/summoner.h"
 #include "net/io/socket.h"
 
 namespace poolkv::master {
@@ -67,6 +68,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
   HealthReporter vitals;
   const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
   OrderReader orders(options, loop, server);
+  Summoner summoner(endpoints.credentials);
   std::optional<Time> exit_by;
   const auto stop = [&] {
     spdlog::info("stopping: handing over the groups that this master leads");
@@ -85,6 +87,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());
+    summoner.poll(server.master(), Clock::now());
     if (is_at_gate && gate.opens(Clock::now())) {
       is_at_gate = false;
       stop();

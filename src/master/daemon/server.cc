@@ -65,7 +65,8 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
   master_.set_spread_from(options.spread_from);
   master_.set_listed(listed_);
   node_.start(master_, Clock::now());
-  set_masters(listed_);
+  masters_ = listed_;
+  knows_masters_ = !node_.voters(kRootGroup).empty();
   tell_master_formats();
   acceptor_.emplace(name_, node_.format(), endpoints.credentials, std::move(endpoints.listening),
                     std::bind_front(&Server::place, this));
@@ -125,14 +126,18 @@ net::Links& Server::place(const net::Peer& peer) {
   return std::ranges::min_element(in_use, {}, &LinkThread::link_count)->home_for_one_more();
 }
 
-// An empty disk takes the first cluster id that it is told. One at an address that the root has
-// given up may be meant for another fleet, so there the other side has to speak first.
+// An empty disk takes the first cluster id that it is told. Unless the root has that very name at
+// that address, the disk may be meant for another fleet.
+bool Server::may_claim(const net::Peer& peer) const {
+  const protocol::MasterInfo* record = record_of(vacant_id(peer.name));
+  return knows_masters_ && record != nullptr &&
+         (peer.address == record->address || peer.address == new_address_of(record->id));
+}
+
 void Server::on_link_up(LinkId link, const net::Peer& peer) {
-  const bool is_former_address =
-      peer.side == net::Side::kDialer &&
-      std::ranges::count(masters_, peer.address, &protocol::MasterInfo::address) == 0;
-  raft_links_[link] = {.peer = peer, .speaks_first = is_former_address};
-  if (!is_former_address) {
+  const bool speaks_first = peer.side == net::Side::kDialer && !may_claim(peer);
+  raft_links_[link] = {.peer = peer, .speaks_first = speaks_first};
+  if (!speaks_first) {
     introduce_self(link);
   }
 }
@@ -198,7 +203,22 @@ std::vector<MasterId> Server::connected() const {
   return masters;
 }
 
+std::optional<std::string> Server::new_address_of(MasterId master) const {
+  for (const auto& [link, raft] : raft_links_) {
+    if (have_same_name(raft.master, master) && is_at_its_address(raft)) {
+      return raft.new_address;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<MasterId> Server::disk_at_address_of(MasterId master) const {
+  const std::optional<std::string> new_address = new_address_of(master);
+  for (const auto& [link, raft] : raft_links_) {
+    if (have_same_name(raft.master, master) && raft.peer.address == new_address) {
+      return raft.master;
+    }
+  }
   for (const auto& [link, raft] : raft_links_) {
     if (have_same_name(raft.master, master) && is_at_its_address(raft)) {
       return raft.master;
@@ -277,12 +297,14 @@ absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master) const {
 
 void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
   masters_ = masters;
+  knows_masters_ = true;
   next_dial_ = {};
 }
 
 // The command line's addresses are dialled too, so that masters which have all moved find each
-// other. This master's own name is dialled only if the root has it elsewhere, where a successor may
-// be. And a disk is looked for where it used to be, for as long as it may be needed.
+// other. This master's own address is dialled only if it may be a successor's: the root has it
+// elsewhere, or it is a host name. A name that has moved is dialled at both of its hosts. And a
+// disk is looked for where it used to be, for as long as it may be needed.
 void Server::dial_masters(Time now) {
   next_dial_ = now + kDialInterval;
   std::vector<std::string> addresses;
@@ -290,12 +312,20 @@ void Server::dial_masters(Time now) {
   for (const protocol::MasterInfo& master : masters_) {
     const auto listed = std::ranges::find(listed_, master.name, &protocol::MasterInfo::name);
     directory.emplace(master.name, master.address);
-    if (listed == listed_.end() || listed->address != master.address) {
+    if (listed == listed_.end() || listed->address != master.address ||
+        (knows_masters_ && !net::parse_address(master.address))) {
       addresses.push_back(master.address);
     }
     if (listed != listed_.end() && master.name != name_) {
       directory.emplace(master.name, listed->address);
       addresses.push_back(listed->address);
+    }
+  }
+  for (auto& [link, raft] : raft_links_) {
+    raft.new_address = is_at_its_address(raft) ? links_.new_address_of(link, now) : std::nullopt;
+    if (raft.new_address) {
+      directory.emplace(raft.peer.name, *raft.new_address);
+      addresses.push_back(*raft.new_address);
     }
   }
   for (const protocol::MasterInfo& former : master_.former_addresses()) {

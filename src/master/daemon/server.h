@@ -54,15 +54,18 @@ class Server final : net::LinkEvents, consensus::Network, Host {
     // Both zero until it has introduced itself as one of this cluster.
     MasterId master{};
     uint64_t process = 0;
+    std::optional<std::string> new_address;  // If its host name has gone to another host.
   };
 
   void refuse_older_programs();
   void tell_master_formats();
   void introduce_self(LinkId link);
+  bool may_claim(const net::Peer& peer) const;
   void dial_masters(Time now);
   bool may_miss(MasterId disk, Time now) const;
   bool check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs);
   const protocol::MasterInfo* record_of(MasterId master) const;
+  std::optional<std::string> new_address_of(MasterId master) const;
   bool is_at_its_address(const RaftLink& link) const;
   bool is_heeded(const RaftLink& link) const;
   bool is_preferred(const RaftLink& link) const;
@@ -78,6 +81,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   ClusterId cluster_id_;
   std::set<std::string> foreigners_;           // Reported already.
   std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.
+  bool knows_masters_ = false;                 // From the root, or as a founder.
   Time next_dial_;
   Format required_format_ = kOldestFormat;
   net::Links links_;

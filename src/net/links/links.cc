@@ -98,6 +98,20 @@ Result<> Links::check_address(const Peer& peer) const {
                  "reached through a program that has taken the port");
 }
 
+std::optional<std::string> Links::new_address_of(LinkId link, Time now) {
+  const auto found = entries_.find(link);
+  if (found == entries_.end() || found->second.peer.side != Side::kDialer ||
+      parse_address(found->second.peer.address)) {
+    return std::nullopt;
+  }
+  Entry& entry = found->second;
+  if (!entry.moved_name) {
+    entry.moved_name =
+        std::make_shared<MovedName>(entry.peer.address, remote_address(entry.link->fd()));
+  }
+  return entry.moved_name->new_address(now);
+}
+
 void Links::send(LinkId link, ByteSpan payload) {
   if (const auto found = find(link)) {
     found->send(payload);

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "net/io/dialer.h"
 #include "net/io/listener.h"
+#include "net/io/moved_name.h"
 #include "net/links/handshake.h"
 #include "net/links/link.h"
 
@@ -60,6 +61,10 @@ class Links {
   using Directory = std::multimap<std::string, std::string>;
   void set_directory(Directory directory);
 
+  // Where the host name that this link was dialled by leads now, if that is another host. The link
+  // itself stays. Only these calls ask the name server, and they never wait for it.
+  std::optional<std::string> new_address_of(LinkId link, Time now);
+
   // Any thread may call these. They never block, and do nothing if the link is down.
   void send(LinkId link, ByteSpan payload);  // Writes to the socket at once, if it has room.
   size_t backlog(LinkId link);               // Bytes that the socket has had no room for.
@@ -76,6 +81,7 @@ class Links {
     uint64_t ticks = 0;
     int silent_ticks = 0;
     int ticks_without_frame = 0;
+    std::shared_ptr<MovedName> moved_name;
   };
 
   void admit(Fd socket, const Address& from);

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kPeriodicTaskInterval = 100ms;
 constexpr Duration kUsualTimeToChooseFleet = 3s;
 constexpr Duration kReminderInterval = 1min;
+constexpr size_t kMostFormerAddresses = 256;
 
 std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
   std::vector<transfer::Segment> segments;
@@ -257,6 +258,12 @@ void Daemon::give_up_former_addresses() {
   }
 }
 
+bool Daemon::try_address(const std::string& address) {
+  return std::ranges::count(parts_.masters, address) == 0 &&
+         std::ranges::count(masters_, address, &protocol::MasterInfo::address) == 0 &&
+         former_addresses_.insert(address).second;
+}
+
 // Every host that it knows may have been replaced while it was away, or masters that have moved may
 // wait for it in their roll call. Without a keeper, a restart would empty its pool.
 void Daemon::look_for_lost_masters() {
@@ -276,10 +283,7 @@ void Daemon::look_for_lost_masters() {
   }
   bool has_news = false;
   for (const std::string& address : *listed) {
-    if (std::ranges::count(parts_.masters, address) == 0 &&
-        std::ranges::count(masters_, address, &protocol::MasterInfo::address) == 0) {
-      has_news |= former_addresses_.insert(address).second;
-    }
+    has_news |= try_address(address);
   }
   if (has_news) {
     dial(std::vector(masters_));
@@ -293,6 +297,17 @@ void Daemon::look_for_lost_masters() {
   }
 }
 
+// A successor is handed no group before owners reach it, and its predecessor stays until then.
+void Daemon::follow_moved_names() {
+  std::vector<LinkId> doubtful;
+  tell([&](Time) { doubtful = core_.fleet_selector().links_to_other_disks(); });
+  for (const LinkId link : doubtful) {
+    if (links_.new_address_of(link, Clock::now())) {
+      links_.close(link);
+    }
+  }
+}
+
 void Daemon::do_periodic_tasks() {
   last_periodic_tasks_ = Clock::now();
   tend_pool();
@@ -301,6 +316,7 @@ void Daemon::do_periodic_tasks() {
   }
   scrubber_.post([this] { memory_trust_.look_for_failures(); });
   look_for_lost_masters();
+  follow_moved_names();
   report_foreign_masters();
   report_lack_of_fleet();
   const WorkerFacts facts = parts_.gateway->facts();
@@ -538,6 +554,19 @@ void Daemon::on_disk_done(std::span<const DiskCompletion> completions) {
     }
   });
   act();
+}
+
+// Like any former address, it can only bring news.
+void Daemon::on_summons(const std::string& address) {
+  loop_.post([this, address] {
+    bool has_found_root = false;
+    tell([&](Time) { has_found_root = core_.fleet_selector().has_found_root(); });
+    if (!has_found_root && former_addresses_.size() < kMostFormerAddresses &&
+        try_address(address)) {
+      spdlog::info("a master has called from {}", address);
+      dial(std::vector(masters_));
+    }
+  });
 }
 
 void Daemon::on_unreachable(Incarnation peer) {

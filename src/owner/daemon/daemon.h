@@ -68,7 +68,9 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void stop_when_ready_for_restart();
   [[noreturn]] void exit_and_keep_pool();
   void give_up_former_addresses();
+  bool try_address(const std::string& address);  // False if it is dialled already.
   void look_for_lost_masters();
+  void follow_moved_names();
   void do_periodic_tasks();
   void explain_unreadiness();
   void stop_when_drained();
@@ -102,6 +104,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void on_worker_removed(WorkerId worker) override;
 
   void on_events(std::span<const transfer::Event> events) override;
+  void on_summons(const std::string& address) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override { act(); }
 

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/pages.h"
 #include "net/io/socket.h"
+#include "protocol/summons.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -20,6 +21,8 @@ using namespace std::string_view_literals;
 // by a new connection and not by TCP's ever slower retries.
 constexpr int kUnacknowledgedMilliseconds = 3000;
 constexpr int kKeepAliveSeconds = 60;
+
+constexpr std::string_view kNoOwner = "the peer's certificate is not an owner's";
 
 template <class T>
 void set_option(int socket, int level, int name, T value) {
@@ -117,10 +120,13 @@ Channel::Handshake Channel::handshake() {
   if (*awaited != 0) {
     return *awaited == EPOLLIN ? Handshake::kWantsInput : Handshake::kWantsRoom;
   }
-  if (!stream_.peer_may_act_as(net::Role::kOwner)) {
-    return refuse("the peer's certificate is not an owner's");
+  if (stream_.peer_may_act_as(net::Role::kOwner)) {
+    return exchange_introductions();
   }
-  return exchange_introductions();
+  if (side_ == net::Side::kListener && stream_.peer_may_act_as(net::Role::kMaster)) {
+    return read_summons();
+  }
+  return refuse(kNoOwner);
 }
 
 // Neither waits for the other's, so they cost no round trip. The listener's also tells the dialer
@@ -133,6 +139,17 @@ Channel::Handshake Channel::exchange_introductions() {
     }
     unsent_.erase(unsent_.begin(), unsent_.begin() + static_cast<ptrdiff_t>(*moved));
   }
+  if (const Handshake read = read_theirs(); read != Handshake::kDone) {
+    return read;
+  }
+  if (has_mark_of_summons()) {  // Without credentials, nothing else tells a master.
+    return read_summons();
+  }
+  const auto theirs = decode<Introduction>(theirs_);
+  return theirs ? bind_to(*theirs) : refuse("the peer does not speak poolkv's data protocol");
+}
+
+Channel::Handshake Channel::read_theirs() {
   while (theirs_read_ < theirs_.size()) {
     const auto moved = stream_.read(std::span(theirs_).subspan(theirs_read_));
     if (!moved || *moved == 0) {
@@ -140,8 +157,31 @@ Channel::Handshake Channel::exchange_introductions() {
     }
     theirs_read_ += *moved;
   }
-  const auto theirs = decode<Introduction>(theirs_);
-  return theirs ? bind_to(*theirs) : refuse("the peer does not speak poolkv's data protocol");
+  return Handshake::kDone;
+}
+
+bool Channel::has_mark_of_summons() const {
+  return decode<uint16_t>(ByteSpan(theirs_).first(sizeof(uint16_t))) == protocol::Summons::kMark;
+}
+
+// It never makes a link.
+Channel::Handshake Channel::read_summons() {
+  Handshake read = read_theirs();
+  if (read == Handshake::kDone && has_mark_of_summons()) {
+    theirs_.resize(encode(protocol::Summons{}).size());
+    read = read_theirs();
+  }
+  if (read != Handshake::kDone) {
+    return read;
+  }
+  const auto summons = decode<protocol::Summons>(theirs_);
+  if (!summons || !stream_.peer_may_act_as(net::Role::kMaster)) {
+    return refuse(kNoOwner);
+  }
+  if (summons->fleet == context_.self.fleet) {
+    context_.events.on_summons({summons->address.begin(), std::ranges::find(summons->address, 0)});
+  }
+  return Handshake::kFailed;
 }
 
 Channel::Handshake Channel::bind_to(const Introduction& theirs) {

@@ -56,6 +56,9 @@ class Channel {
           Context& context);
 
   Handshake exchange_introductions();
+  Handshake read_theirs();
+  bool has_mark_of_summons() const;
+  Handshake read_summons();
   Handshake bind_to(const Introduction& theirs);
   std::optional<size_t> outcome(ssize_t moved);
 

@@ -10,7 +10,7 @@ from changing_fleet import ChangingFleet
 
 from harness import BIN, running, wait_until
 from hosts import master_address, masters_at
-from known_bugs import known_bug, promise
+from network import between, dropping
 from volumes import private_mounts
 
 NEW_ADDRESS = master_address(10)
@@ -43,11 +43,13 @@ def fleet_whose_name_has_moved(hosts, point_names, names):
     return fleet
 
 
-@known_bug(137)
-def test_a_host_that_takes_over_the_name_of_a_running_master_succeeds_it(hosts, point_names):
-    fleet = fleet_whose_name_has_moved(hosts, point_names, "a")
-    with promise():
-        wait_until(fleet.nodes["a2"].is_ready, "the successor has caught up")
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_a_host_that_takes_over_the_name_of_a_running_master_succeeds_it(hosts, point_names, names):
+    fleet = fleet_whose_name_has_moved(hosts, point_names, names)
+    wait_until(fleet.nodes["a2"].is_ready, "the successor has caught up")
+    assert fleet.nodes["a"].exit_status() == 3
+    fleet.await_health()
+    fleet.assert_serves("saved")
 
 
 @pytest.mark.parametrize("names", ["a", "abc"])
@@ -64,22 +66,20 @@ def test_such_a_host_succeeds_it_once_it_is_added_by_its_ip_address(hosts, point
     fleet.assert_serves("saved")
 
 
-def test_the_status_says_what_such_a_host_needs(hosts, point_names):
-    fleet = fleet_whose_name_has_moved(hosts, point_names, "abc")
-
-    def says_so_unless_it_has_succeeded():
-        """As it does if a link to the old host happens to break."""
-        return "taken over the host name" in fleet.problems() or fleet.nodes["a2"].is_ready()
-
-    wait_until(says_so_unless_it_has_succeeded, "the status tells of it")
+def test_the_status_says_what_such_a_host_needs_if_no_master_finds_it(hosts, point_names):
+    with dropping(*between("127.0.1.0/29", NEW_ADDRESS)):
+        fleet = fleet_whose_name_has_moved(hosts, point_names, "abc")
+        wait_until(lambda: "taken over the host name" in fleet.problems(), "the status tells of it")
+        fleet.cut_power()
 
 
 def test_nobody_is_told_to_format_it_without_a_word_of_the_old_host(hosts, point_names):
-    fleet = fleet_whose_name_has_moved(hosts, point_names, "a")
-
-    wait_until(lambda: "taken over the host name" in fleet.problems(), "the status tells of it")
-    assert "poolkv status" in fleet.tool("reset").stdout
-    wait_until(lambda: "taken over the host name" in fleet.nodes["a2"].log(), "the log tells of it")
+    with dropping(*between(master_address(0), NEW_ADDRESS)):
+        fleet = fleet_whose_name_has_moved(hosts, point_names, "a")
+        wait_until(lambda: "taken over the host name" in fleet.problems(), "the status tells of it")
+        assert "poolkv status" in fleet.tool("reset").stdout
+        wait_until(lambda: "taken over the host name" in fleet.nodes["a2"].log(), "so does the log")
+        fleet.cut_power()
 
 
 def test_events_tells_of_a_fence_though_a_name_once_led_it_to_another_master(hosts, point_names):

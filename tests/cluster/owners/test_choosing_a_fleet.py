@@ -7,7 +7,6 @@ from changing_fleet import ChangingFleet
 
 from harness import put_eventually, read, wait_until
 from hosts import master_address, masters_at
-from known_bugs import known_bug, promise
 
 OURS = masters_at("m0", "m1", "m2")
 STRAY = {"m0": OURS["m0"]}
@@ -142,16 +141,18 @@ def test_a_fleet_does_not_claim_an_empty_disk_at_an_address_that_it_has_left(hos
     former.await_health()
 
 
-@known_bug(132, by_a_race=True)
-def test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its_list(hosts):
+@pytest.mark.parametrize("name", ["m3", "a"])
+def test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its_list(hosts, name):
     former = ChangingFleet(hosts, "abc", 2)
     old_list = dict(former.listed)
     former.replace_host("a")
-    newcomer = hosts.start_master("m3", {"m0": master_address(30)}, at=old_list["a"])
+    newcomer = hosts.start_master(name, {"m0": master_address(30)}, disk="new", at=old_list["a"])
     wait_until(lambda: "link from" in newcomer.log(), "the newcomer listens")
 
     former.wipe("b")
-    former.start("b", listed=old_list)
+    with former.nodes["a2"].paused():  # So it learns the cluster id long before the root's state.
+        former.start("b", listed=old_list)
+        wait_until((hosts.dir / "b/cluster-id").exists, "it has met its fleet")
+        time.sleep(1)
     wait_until(former.nodes["b"].is_ready, "it has caught up")
-    with promise():
-        assert not (newcomer.data_dir / "cluster-id").exists()
+    assert not (newcomer.data_dir / "cluster-id").exists()

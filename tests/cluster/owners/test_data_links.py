@@ -1,10 +1,11 @@
 """A link between owners that can no longer work is given up."""
 
 import subprocess
+import time
 
 from harness import put_eventually, wait_until
 from hosts import masters_at
-from network import dropping
+from network import between, dropping
 
 
 def connections_to(address: str) -> set[str]:
@@ -49,3 +50,20 @@ def test_the_status_names_owners_between_which_large_packets_are_lost(hosts):
     with dropping(*(f"tcp {end} {port} meta length > 8950" for end in ("sport", "dport"))):
         wait_until(lambda: "o0 with o1" in problems(), "the status names the pair")
     hosts.await_health(masters)
+
+
+def test_owners_that_become_neighbours_are_not_blamed_before_they_could_answer(hosts):
+    """Bug K33. Each probes the next two, so o0 turns to o3 once o1 is gone."""
+    masters = masters_at("m0")
+    hosts.found(masters, "--shards", 2)
+    owners = []
+    for host in range(6):
+        owners.append(hosts.start_owner(host, masters, pool_mib=16))
+        wait_until(lambda: "joined the fleet" in owners[-1].log(), "it has its place")
+    hosts.await_health(masters)
+
+    with dropping(*between(owners[0].address, owners[3].address)):
+        start = time.monotonic()
+        owners[1].terminate()
+        wait_until(lambda: "o0 with o3" in str(hosts.status(masters)), "the cut is found")
+        assert time.monotonic() - start >= 3, "one probe that is late proves nothing"

@@ -4,9 +4,9 @@ from contextlib import nullcontext
 
 import pytest
 
-from harness import put_eventually, read, wait_until
+from harness import BIN, free_port, put_eventually, read, running, wait_until
 from hosts import master_address, masters_at
-from known_bugs import known_bug, promise
+from network import dropping
 
 FOUNDERS = masters_at("m0", "m1", "m2")
 
@@ -144,25 +144,38 @@ def miss_the_last_hosts_replacement(hosts):
     with owners[0].paused(), owners[1].paused():
         assert hosts.tool(first, "add-master", "m0", moved["m0"]).returncode == 0
         assert founder.exit_status() == 3
-    wait_until(
-        lambda: all("no master of this fleet" in each.log() for each in owners), "they say so"
-    )
     return owners, config, moved
 
 
 def test_owners_that_have_lost_the_masters_keep_their_values_once_their_file_is_right(hosts):
-    """Bug 136."""
-    owners, config, moved = miss_the_last_hosts_replacement(hosts)
-    config.write_text("masters = [")
-    wait_until(lambda: all("cannot look for" in each.log() for each in owners), "they complain")
-    config.write_text(f'masters = ["{moved["m0"]}"]')
+    """Bug 136, where a firewall lets no master call an owner."""
+    with dropping("ip saddr 127.0.1.0/24 tcp dport 7200"):
+        owners, config, moved = miss_the_last_hosts_replacement(hosts)
+        wait_until(lambda: all("no master of this" in each.log() for each in owners), "they say so")
+        config.write_text("masters = [")
+        wait_until(lambda: all("cannot look for" in each.log() for each in owners), "they complain")
+        config.write_text(f'masters = ["{moved["m0"]}"]')
+        hosts.await_health(moved)
 
+    assert read(hosts.connect(owners[1]), "key") == b"value"
+
+
+def test_owners_that_miss_the_replacement_of_the_last_host_they_know_find_the_masters(hosts):
+    owners, _, moved = miss_the_last_hosts_replacement(hosts)
     hosts.await_health(moved)
     assert read(hosts.connect(owners[1]), "key") == b"value"
 
 
-@known_bug(136)
-def test_owners_that_miss_the_replacement_of_the_last_host_they_know_find_the_masters(hosts):
-    *_, moved = miss_the_last_hosts_replacement(hosts)
-    with promise():
-        assert hosts.tool(moved, "wait", "--timeout", "15s").returncode == 0
+def test_they_are_called_back_in_a_fleet_with_credentials_too(start_cluster):
+    fleet = start_cluster(masters=1, owners=2, pool_mib=16, flags=("--shards=2",))
+    (founder,) = fleet.masters
+    put_eventually(fleet.connect(0), "key", b"value", pin=True)
+    address = f"127.0.0.1:{free_port()}"
+    own = ["--name", founder.name, "--listen", address, "--masters", f"{founder.name}={address}"]
+    own += ["--data-dir", fleet.dir / "new", "--credentials", fleet.dir / "credentials/master"]
+    with running(BIN / "poolkv-master", *own, "--http=127.0.0.1:0"):
+        with fleet.owners[0].paused(), fleet.owners[1].paused():
+            fleet.tool("add-master", founder.name, address)
+            wait_until(lambda: not founder.is_running(), "it has retired")
+            founder.kill()
+        assert read(fleet.connect(1), "key") == b"value"

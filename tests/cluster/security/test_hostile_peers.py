@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, KIB, MIB, PATIENCE, complaint, output_of, payload, read, wait_until
+from harness import BIN, KIB, MIB, PATIENCE, complaint, output_of, payload, read, run, wait_until
 
 
 @pytest.fixture
@@ -72,10 +72,22 @@ def test_the_tool_is_refused(cluster, foreign):
     assert len(json.loads(status)["owners"]) == 4
 
 
+def incarnations(cluster) -> list[int]:
+    """`poolkv status` waits for two seconds, in which starved masters may not even shake hands."""
+    answers = []
+
+    def is_answered() -> bytes:
+        answers.append(run("poolkv", "status", "--json", "--dir", cluster.dir).stdout)
+        return answers[-1]
+
+    wait_until(is_answered, "a master answers")
+    return [owner["incarnation"] for owner in json.loads(answers[-1])["owners"]]
+
+
 @pytest.mark.parametrize("role", ["master", "owner"])
 @pytest.mark.parametrize("has_credentials", [False, True])
 def test_no_node_can_join_or_take_anothers_name(cluster, foreign, tmp_path, role, has_credentials):
-    before = [owner["incarnation"] for owner in cluster.status()["owners"]]
+    before = incarnations(cluster)
     model = getattr(cluster, role + "s")[0]
     argv = [*without(model.argv, "--credentials"), "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
     argv += ["--socket" if role == "owner" else "--data-dir", tmp_path / "own"]
@@ -89,7 +101,7 @@ def test_no_node_can_join_or_take_anothers_name(cluster, foreign, tmp_path, role
             assert intruder.poll() is None
         finally:
             intruder.kill()
-    assert [owner["incarnation"] for owner in cluster.status()["owners"]] == before
+    assert incarnations(cluster) == before
 
 
 def test_a_stranger_that_trusts_us_is_refused_at_every_port(cluster, foreign):

@@ -257,6 +257,39 @@ TEST_F(NodeTest, ALeaderThatHearsEverythingLateStepsDown) {
   EXPECT_LT(time_to_new_leader(), 2500ms);
 }
 
+// Owners' leases outlast a leader's last sure moment by a second.
+TEST_F(NodeTest, SuchALeaderHandsOverInTimeForTheOwnersLeases) {
+  for (const Duration lag : {400ms, 500ms, 600ms, 700ms, 1000ms}) {
+    fleet_->set_writing(true);
+    machine(1).lag = lag;
+    ASSERT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) != 1; }));
+    EXPECT_LT(time_to_new_leader() / 1ms, 900) << lag / 1ms;
+    machine(1).lag = {};
+    fleet_->set_writing(false);
+    fleet_->run(70s);
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(NodeTest, ALeaderGivesWayInTheEndThoughOnlyOneCallerCannotReachIt) {
+  fleet_->set_writing(false);
+  machine(0).reach = machine(2).reach = 600;
+  machine(1).reach = 599;
+  fleet_->run(30s);
+  EXPECT_FALSE(fleet_->run_until([&] { return fleet_->status(1).leads > 0; }, 60s));
+  machine(1).reach = 600;
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, ACallerThatReachesOnlyOneMasterDoesNotHeapTheGroupsThere) {
+  fleet_->set_writing(false);
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  machine(0).reach = machine(2).reach = 599;
+  machine(1).reach = 600;
+  fleet_->run(60s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
 // It keeps up, and its own ticks are on time, as on a machine whose network lacks a core.
 TEST_F(NodeTest, NoGroupGoesBackToAMasterThatStillHearsLaterThanTheOthers) {
   fleet_->set_writing(false);

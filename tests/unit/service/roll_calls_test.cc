@@ -49,6 +49,12 @@ TEST_F(RollCallsTest, MastersThatWaitForTheSameShareASentence) {
   EXPECT_THAT(to_json(status()), HasSubstr(R"("fleet": "0000000000000001")"));
 }
 
+TEST_F(RollCallsTest, ThereIsNoneWhileEveryGroupHasALeader) {
+  hear("a").roll_call = protocol::RollCall{"a", {{"b"}, {"o", "p"}}, true};
+  hear("b").groups[0].has_leader = true;
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("roll call"))));
+}
+
 TEST_F(RollCallsTest, OwnersThatAreAwaitedMayOnlyLackAnAddress) {
   protocol::MasterStatus& answer = hear("a");
   answer.roll_call = protocol::RollCall{"a", {.owners = {"o"}}, true};

@@ -127,6 +127,18 @@ std::vector<LinkId> FleetSelector::foreign_links() const {
   return foreign;
 }
 
+std::vector<LinkId> FleetSelector::links_to_other_disks() const {
+  std::vector<LinkId> found;
+  for (const auto& [id, link] : links_) {
+    const auto master =
+        std::ranges::find(own_.masters, link.master.address, &protocol::MasterInfo::address);
+    if (master != own_.masters.end() && link.disk != MasterId{} && link.disk != master->id) {
+      found.push_back(id);
+    }
+  }
+  return found;
+}
+
 std::optional<CheckInReply> FleetSelector::successor(Time now) const {
   for (const LinkId id : foreign_links()) {
     const CheckInReply& other = links_.at(id).said;

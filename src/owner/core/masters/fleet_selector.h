@@ -60,6 +60,8 @@ class FleetSelector {
   bool is_own(LinkId link) const;
   protocol::CheckIn check_in(LinkId link, Time now) const;
   std::vector<LinkId> foreign_links() const;
+  // Those to a master's address at which another disk answers than the root has there.
+  std::vector<LinkId> links_to_other_disks() const;
 
   // The fleet that has taken the place of this one: a reset has made it out of this one, or it has
   // a root and most of this one's addresses, and this one's root is gone. Resets have an order, and

@@ -33,7 +33,11 @@ void Prober::step() {
     return !fleet_.is_live(peer) || (!watch.is_suspect && std::ranges::count(next, peer) == 0);
   });
   for (const Incarnation peer : next) {
-    watches_.try_emplace(peer);
+    // One that has only moved up in another's place has been probed all along, as has this owner.
+    watches_.try_emplace(peer, Watch{peer <= newest_ ? context_.now + kProbeGoodFor : Time{}});
+  }
+  if (!next.empty()) {
+    newest_ = std::max(newest_, fleet_.live_owners().back());
   }
   for (const auto& [peer, watch] : watches_) {
     if (context_.now >= watch.next_probe) {

@@ -18,7 +18,7 @@ class Prober {
   void on_unreachable(Incarnation peer);
   void step();
 
-  // A new neighbour is among them until its first answer.
+  // Where either of two neighbours has just joined, that is so until the first answer.
   std::vector<Incarnation> unreachable_peers(Time now) const;
 
  private:
@@ -33,6 +33,7 @@ class Prober {
   Context& context_;
   Fleet& fleet_;
   std::map<Incarnation, Watch> watches_;
+  Incarnation newest_{};  // Of all that were live at an earlier step.
 };
 
 }  // namespace poolkv::owner
