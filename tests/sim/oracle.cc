@@ -124,10 +124,14 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
   } else if (const auto* claim = std::get_if<master::Inherit>(&command);
              claim != nullptr && effect.record_changed) {
     on_reclaimed(*claim, effect.dismissed, group.state);
+  } else if (const auto* evict = std::get_if<protocol::Evict>(&command);
+             evict != nullptr && effect.record_changed) {
+    world_.log(name_of(evict->key) + (effect.event ? " is vacated by " : " is handed back by ") +
+               std::to_string(raw(evict->asker)));
   } else if (effect.event == EventKind::kRepair) {
     world_.require(
         !unmovable_.contains(record->value.id) || !group.state.roster().is_away(effect.dismissed),
-        "a restart that was announced has moved a value");
+        "a restart that was announced has moved " + name_of(*effect.key));
     ++world_.tally.repairs;
     check_holders(record->holders, group.state.roster());
   }

@@ -44,12 +44,18 @@ def test_puts_beside_a_full_disk_end_nothing_that_a_rebooting_holder_has(
 
     with bad.connect() as store:
         shut_down([third])
-        for key in early:
+        for count, key in enumerate(early, 1):
             put_eventually(store, key, VALUES[key])
+            if how == "power cut":  # A disk that is behind skips values, until a shutdown.
+                wait_until(lambda: metric(sound, "disk_copies") == count, "it is written")  # noqa: B023
         wait_until(lambda: metric(bad, 'disk_state{state="failing"}'), "its disk fails")
         boot([third])
         fleet.tool("wait", third.name)
-        shut_down([sound]) if how == "shutdown" else cut_power(fleet, [sound])
+        if how == "shutdown":
+            shut_down([sound])
+        else:
+            cut_power(fleet, [sound])
+            wait_until(lambda: "silent owners" in str(fleet.status()["problems"]), "it is silent")
         for key in late:
             put_eventually(store, key, VALUES[key])
     boot([sound])

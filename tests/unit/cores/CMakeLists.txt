@@ -77,7 +77,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DiskRestarts.ADiskThatTheLast* *.NothingIsEvictedFromDisks* *.NothingIsEvictedForWant*
                     DiskRestarts.WhatAFailedSync*)
   list(APPEND safeguards move-pins-on-disk keep-moved-rows read-back-for-others shed-unwritten)
-  list(APPEND tests *.MovesPinsAtOnce* *.CostsNoPin* HardStops.*ThatHasRotted *.DisksThatAreAllFull*)
+  list(APPEND tests *.MovesPinsAtOnce* *.CostsNoPin* HardStops.*CouldNotRead *.DisksThatAreAllFull*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -306,8 +306,10 @@ TEST_F(DiskRestarts, WhatAFailedSyncHasLostIsWrittenAgain) {
   drive.set_failing(true);
   rig_.pass(1s);
   EXPECT_EQ(report().disk->state, protocol::DiskState::kFailing);
+  const uint64_t written = report().disk->written_bytes;
   drive.set_failing(false);
   rig_.pass(2s);
+  EXPECT_EQ(report().disk->written_bytes, written + kSize);
 
   ASSERT_TRUE(goes(1) && goes(0));
   rig_.restart(0);
