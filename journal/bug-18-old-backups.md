@@ -54,5 +54,27 @@ and a new owner abstains while half of the masters that it lists are silent and 
 
 **What failed.** At first an owner counted only once it had chosen a fleet. The simulator stalled in one seed of twenty, with masters that had yet to learn their fleet's id.
 
-**Still open.** If the master and the owners all list only the old members, and those owners have neither a disk nor a kept pool, the backup elects. That case of the test is expected to fail.
-A small file of sightings on every owner would end it, and has not been tried.
+That left one case. If the master and the owners all listed only the old members, and those owners had neither a disk nor a kept pool, the backup elected.
+
+## Witness records
+
+Every owner now keeps its fleet's id and its observed commits in two small files, which only `--fresh` empties. The package and the chart put them in `/var/lib/poolkv-owner`.
+They are written within 100 ms of a change, and synced at once after a quiet second, or else each second. No call waits for that.
+
+| Option | |
+|---|---|
+| Resume the recorded fleet, as an heir does | Every owner that had been down through a new founding would wait 3 s and start again, and might join a stray master. |
+| Speak only once a fleet is chosen | The roll call has counted the owner by then. |
+| Record the masters' addresses too | An owner that is pointed at another fleet would go on dialling its old one. |
+| Sync before every answer | That puts the system's disk into the path of each put and delete. |
+| **Choose as before, but testify to any master that names the recorded fleet** | Chosen. The owner abstains on a link until its first answer. |
+
+**Tests.** The third case of `test_the_founders_old_disk_begins_no_history`, whose owners no longer start with `--fresh`;
+`test_owners_that_come_back_empty_object_to_a_backup_until_they_start_fresh`; `WitnessFilesTest`; and `--backups` without `keep-witness-record`.
+
+**The cost.** A thread, and up to ten writes and one sync a second, of some 70 bytes for each shard. A plain restart no longer withdraws an owner's word, as it never did with a keeper or a disk.
+So an owner of a false history, or one that was off for 8,192 of a group's leaders, stops that group until it is stopped or starts with `--fresh`. The status names it.
+
+**What nothing can tell, and K17.** A backup passes only if no owner that is heard has a record of anything later. So the records were emptied or put back too, or their owners have been off since the backup,
+or all later writes fell into the last second before a power cut. `reclaim-disks` can bring a deleted value back only then, and used to whenever the owners' disks were old copies.
+An owner that is started by hand, with its socket in `/run` and no `--state-dir`, loses its record at a reboot.

@@ -11,7 +11,7 @@
 |---|---|
 | More checks on each order, and more ways to mend a fork | That was 0.1: 2,300 lines, and a master that was cut off still could not tell a forged order from a true one. |
 | Wait for every owner | At 600 hosts one is always down, so every power cut would need a person. It does not remove [the first limit](#a-backup-whose-witnesses-are-all-gone) either. |
-| Keep each owner's sightings in a file | Owners would need disks, which can be restored or lost too. The limit stays. |
+| Keep each owner's sightings in a file | Owners would need disks, which can be restored or lost too. The limit stays. But it gets far narrower, so [this was added later](bug-18-old-backups.md#witness-records). |
 | Wait for the owners' incarnations | A power cut restarts them all, so it would never heal (`recover.pml`, `BREAK=6`). |
 | **Wait for every voter and most owners, by name, and give orders only on a master's host** | Chosen. HDFS's safe mode is the model. |
 

@@ -68,21 +68,23 @@ enum class Safeguard {
   kHearLinkedMasters,   // A voter is given up only in a census that includes every linked master.
   kAbortAfterReset,     // A write is not sent again to a shard that release 0.1 has reset.
   // Backups that can elect a leader.
-  kOwnersWitness,    // An owner takes nothing from a history that lacks a change id which it has
-                     // seen,
-  kMastersWitness,   // and nor does a master.
-  kReplaceFalseLog,  // A log that lacks its new leader's change id is replaced, and never
-                     // continued.
-  kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
-  kRefuteFalsePast,  // One that has applied what its leader lacks is never continued.
-  kKeepApplied,      // No replica gives up an entry that it has applied.
-  kSuspectDisks,     // An owner uses no group of a master that may be a backup in another.
-  kSuspectAll,       // It uses no master at all once most of a group's voters seem to be.
-  kRememberBackups,  // The first right disk clears none of those.
-  kRecordCommits,    // A disk says that an idle group's last proposal is committed.
-  kDoubtForgotten,   // A term span that a commit history no longer lists is one that it lacks.
-  kOutbidBackups,    // A leader goes beyond any term that owners have heard from backups.
-  kDoubtFalseRoot,   // A root that lacks what has been seen retires no disk, and fences no owner.
+  kOwnersWitness,      // An owner takes nothing from a history that lacks a change id which it has
+                       // seen,
+  kMastersWitness,     // and nor does a master.
+  kReplaceFalseLog,    // A log that lacks its new leader's change id is replaced, and never
+                       // continued.
+  kWitnessCommits,     // A log that lacks an entry which an owner has seen committed does not lead.
+  kRefuteFalsePast,    // One that has applied what its leader lacks is never continued.
+  kKeepWitnessRecord,  // An owner that restarts empty is still a witness.
+  kSaltTermSpans,      // Two leaders of one term never begin with the same entry.
+  kKeepApplied,        // No replica gives up an entry that it has applied.
+  kSuspectDisks,       // An owner uses no group of a master that may be a backup in another.
+  kSuspectAll,         // It uses no master at all once most of a group's voters seem to be.
+  kRememberBackups,    // The first right disk clears none of those.
+  kRecordCommits,      // A disk says that an idle group's last proposal is committed.
+  kDoubtForgotten,     // A term span that a commit history no longer lists is one that it lacks.
+  kOutbidBackups,      // A leader goes beyond any term that owners have heard from backups.
+  kDoubtFalseRoot,     // A root that lacks what has been seen retires no disk, and fences no owner.
   // Who knows which owners are alive.
   kLeadInStep,           // A master that has lost touch with the root's leader gives up its shards.
   kFetchRelayedRosters,  // Those that it keeps hear of the members through an owner.
@@ -167,6 +169,7 @@ enum class Safeguard {
   kTellClearsAgain,         // Every epoch begins with the current generations.
   kVoidClearedGrants,       // Grants end with their generation,
   kSuspendHits,             // and workers take no hits until those copies are unpublished.
+  kJudgeHitsByEntry,        // That goes by the entry's id, since a removed name may get another.
   kRefuseRemovedNamespace,  // No value is saved under an id that its namespace has lost.
   // Upgrades.
   kDecideBeforeRising,  // No master raises its format before the root has committed that all will.

@@ -33,6 +33,8 @@ struct CheckIn {
   HintSince<Format::k11, bool> is_unattached;
   // From a roll call, since its disk, or masters that it has yet to hear, may know better.
   HintSince<Format::k12, bool> abstains;
+  // That of its disk. If this is another, its next run may know of no fleet but this.
+  HintSince<Format::k12, FleetId> disks_fleet;
 };
 
 // How one voter's log compares with what an owner has seen of the group.

@@ -6,6 +6,7 @@
 #include "master/core/shard_state/snapshot_pieces.h"
 #include "master/daemon/introduction.h"
 #include "owner/disk/index_format.h"
+#include "owner/disk/witness_files.h"
 #include "protocol/summons.h"
 
 namespace poolkv::formats {
@@ -55,6 +56,7 @@ void record(Format format) {
   }
   if (format >= Format::k12) {
     recorder.record<protocol::Summons>("protocol::Summons");
+    recorder.record<owner::StoredWitnessRecord>("owner::StoredWitnessRecord");
   }
 }
 

@@ -5,7 +5,7 @@ endif()
 
 add_executable(poolkv-sim backups.cc clears.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
                           disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc unusable_disks.cc
-                          master_process.cc nemesis.cc network.cc
+                          lineage.cc master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
                           quotas.cc simulation.cc upgrade.cc worker.cc world.cc zones.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
@@ -37,7 +37,7 @@ if(POOLKV_SABOTAGE)
     end-loans fence-loans lend-within-lease judge-hints compare-holdings)
   sim_catches("--backups --seeds 500"
     witness-commits owners-witness masters-witness suspect-disks outbid-backups
-    await-seen-entries keep-applied)
+    await-seen-entries keep-applied keep-witness-record)
   sim_catches("--kept-pools --seeds 5000"
     check-before-reclaim await-heirs await-last-claim void-before-resigning
     outlast-old-index keep-old-reservations)

@@ -145,8 +145,8 @@ void Simulation::grow_to(size_t count) {
   });
 }
 
-// Up to half of the owners forget all in a restart, and any number of new ones come. Those that
-// keep their pools, or have disks, may all restart.
+// Up to half of the owners forget all in a restart, and any number of new ones come. The rest may
+// all restart with only their pools, their disks or their witness records.
 void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
   std::vector<OwnerProcess*> owners = cluster_.owners;
   for (OwnerProcess* owner : std::span(owners).first(world_.random.below(owners.size() / 2 + 1))) {
@@ -155,11 +155,16 @@ void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
   }
   if (cluster_.keeps_pools) {
     std::ranges::for_each(owners, &Process::kill);
+    std::ranges::for_each(owners, &OwnerProcess::lose_witness_record);
+    std::ranges::for_each(owners, &Process::start);
+  } else if (world_.chance(0.5)) {
+    std::ranges::for_each(owners, &OwnerProcess::lose_power);
     std::ranges::for_each(owners, &Process::start);
   }
   for (OwnerProcess* owner : owners) {
     if (owner->drive() != nullptr && world_.chance(0.8)) {
       owner->lose_power();
+      owner->lose_witness_record();
       owner->start();
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/fleet.h"
+#include "sim/lineage.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
 
@@ -26,6 +27,7 @@ struct Cluster {
   bool has_disks = false;    // Most owners do, and the first one always.
   bool has_tenant = false;   // Then half of the keys are in a named namespace, and workers clear.
   uint64_t last_id = 0;      // Of links, workers and transfers.
+  Lineages lineages;
 
   protocol::NamespaceId namespace_of(const Digest& key) const {
     return has_tenant ? Oracle::namespace_of(key) : protocol::kDefaultNamespace;

@@ -190,6 +190,7 @@ void Simulation::forget_a_delete_everywhere() {
 
   world_.log("fault: the power fails, and the backups are restored");
   std::ranges::for_each(owners_, &OwnerProcess::lose_power);
+  std::ranges::for_each(owners_, &OwnerProcess::lose_witness_record);
   for (size_t index = 0; index < old_copies.size(); ++index) {
     owners_[index].drive()->replace(old_copies[index]);
   }

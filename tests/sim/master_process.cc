@@ -60,6 +60,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
     real().on_voter_view(voter_view);
   }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
+    lineage_ = process_.cluster_.lineages.extend(lineage_, index, entry);
     if (process_.is_astray()) {
       real().apply(index, entry, now);
       return;
@@ -87,8 +88,18 @@ class MasterProcess::Witness : public consensus::StateMachine {
     real().lead(term, now);
   }
   void follow() override { real().follow(); }
-  std::unique_ptr<consensus::Snapshot> snapshot() override { return real().snapshot(); }
-  std::unique_ptr<consensus::Restoration> restore() override { return real().restore(); }
+  std::unique_ptr<consensus::Snapshot> snapshot() override {
+    return with_lineage(lineage_, real().snapshot());
+  }
+  std::unique_ptr<consensus::Restoration> restore() override {
+    const auto on_restored = [this](Lineage restored) {
+      process_.world_.require(
+          process_.cluster_.lineages.begins_with(restored, lineage_),
+          process_.name() + " has taken a snapshot that lacks an entry which it had applied");
+      lineage_ = restored;
+    };
+    return taking_lineage(on_restored, real().restore());
+  }
 
  private:
   StateMachine& real() const {
@@ -99,6 +110,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
   MasterProcess& process_;
   GroupId group_;
   StateMachine& real_;
+  Lineage lineage_{};
   LogIndex committed_before_;  // This replica was opened.
 };
 
@@ -271,8 +283,10 @@ void MasterProcess::on_start() {
   const master::Threading threading{.link_threads = 1 + world_.random.below(3),
                                     .writers = 1 + world_.random.below(2),
                                     .steps_per_turn = world_.chance(0.75) ? 1U : 100U};
-  master_.emplace(name(), id_, DigestSecret{world_.random.next(), 1}, *node_,
-                  static_cast<master::Host&>(*this), threading, world_.random.next());
+  const DigestSecret secret{world_.random.next(), 1};
+  known_as_ = protocol::MasterRun{digest_of("run", secret).low};
+  master_.emplace(name(), id_, secret, *node_, static_cast<master::Host&>(*this), threading,
+                  world_.random.next());
   master_->set_spread_from(cluster_.spread_from);
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
   threads_ = {&*consensus_thread_};

@@ -19,6 +19,7 @@ class MasterProcess : public Process,
   MasterProcess(Cluster& cluster, const std::string& name);
 
   MasterId id() const { return id_; }  // Of the disk that it last started on.
+  protocol::MasterRun known_as() const { return known_as_; }  // Its latest run, to the owners.
   consensus::MemoryDisk& disk() { return disk_; }
   void stall_disk(bool stalled);
   void stall_a_thread(Duration span);
@@ -84,6 +85,7 @@ class MasterProcess : public Process,
 
   Cluster& cluster_;
   MasterId id_{};
+  protocol::MasterRun known_as_{};
   consensus::MemoryDisk disk_;
   bool is_disk_stalled_ = false;
   bool is_syncing_ = false;

@@ -93,9 +93,31 @@ void Operator::look_after_retired_disks() {
   world_.after(world_.between(500ms, 2s), [this] { look_after_retired_disks(); });
 }
 
+bool Operator::has_outlasted_half_of_a_group(const owner::DiskLabel& label) const {
+  const std::vector<MasterProcess*> hosts = cluster_.master_hosts();
+  const auto has_kept_running = [&](MasterId voter) {
+    return std::ranges::any_of(hosts, [&](const MasterProcess* host) {
+      return host->id() == voter && host->is_running() &&
+             std::ranges::count(label.master_runs, host->known_as()) > 0;
+    });
+  };
+  const auto is_outlasted = [&](const protocol::ReplicaStatus& replica) {
+    return replica.has_leader && 2 * std::ranges::count_if(replica.voters, has_kept_running) <=
+                                     std::ssize(replica.voters);
+  };
+  return std::ranges::any_of(survey().answers, [&](const protocol::MasterStatus& answer) {
+    return std::ranges::any_of(answer.groups, is_outlasted);
+  });
+}
+
 void Operator::let_owners_reclaim_disks() {
-  if (std::ranges::any_of(cluster_.owners, &OwnerProcess::awaits_order)) {
-    world_.require(!expects_no_call_, "a disk waits for an order without cause");
+  const auto has_cause = [this](const OwnerProcess* owner) {
+    return owner->awaits_order() && has_outlasted_half_of_a_group(owner->drive()->image().label);
+  };
+  world_.require(
+      !expects_no_call_ || std::ranges::none_of(cluster_.owners, &OwnerProcess::awaits_order),
+      "a disk waits for an order without cause");
+  if (std::ranges::any_of(cluster_.owners, has_cause)) {
     order(protocol::Action::kReclaimDisks, "");
   }
   if (cluster_.has_disks) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/recovery.h"
+#include "owner/core/disk/drive.h"
 #include "sim/master_process.h"
 
 namespace poolkv::sim {
@@ -32,12 +33,14 @@ class Operator {
 
   // From now on, and as the status asks. The fleet must get over everything else by itself.
   void look_after_retired_disks();
-  // Likewise. The operator knows which history is false, and gives no such order for that.
+  // Likewise. The operator knows which history is false, and gives no such order for that. Nor
+  // for a disk that most masters could vouch for: if that waits, the run never heals.
   void let_owners_reclaim_disks();
   void expect_no_call_for_order(bool expects) { expects_no_call_ = expects; }
 
  private:
   void see_to_unread_disk(OwnerProcess& owner);
+  bool has_outlasted_half_of_a_group(const owner::DiskLabel& label) const;
   void wipe_retired_disk();
   admin::Survey survey() const;
   std::string name_of(MasterId disk) const;

@@ -158,6 +158,7 @@ owner::Environment OwnerProcess::take_pool() {
 
 void OwnerProcess::kill_with_pool() {
   lose_power();
+  lose_witness_record();
   if (drive_) {
     drive_->empty();
   }
@@ -191,7 +192,7 @@ void OwnerProcess::on_start() {
     founders.insert(cluster_.masters[index]->name());
   }
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
-                owner::FleetSelector(founders, std::exchange(successor_, {})),
+                owner::FleetSelector(founders, std::exchange(successor_, {}), witness_record_),
                 std::move(environment), world_.random.next());
   core_->set_pool_kept(cluster_.keeps_pools);
   for (const owner::Copy& kept : core_->copies().by_slot()) {

@@ -62,6 +62,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   // As `--fresh` does: the next run has an empty pool and disk, and has seen nothing.
   void kill_with_pool();
   void lose_power();
+  void lose_witness_record() { witness_record_ = {}; }
   // It ends by itself when its core says so, unless it would have to drain.
   void announce_restart();
 
@@ -104,6 +105,9 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_start() override;
   void on_kill() override;
   Time poll() override {
+    if (witness_writes_.due(clock())) {
+      witness_record_ = core_->links().witness_record().value_or(witness_record_);
+    }
     core_->poll_reads(clock());
     return core_->poll(clock());
   }
@@ -150,6 +154,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   std::shared_ptr<MemoryPool> pool_;
   std::unique_ptr<OwnerDrive> drive_;
   std::optional<owner::Owner> core_;
+  owner::WitnessRecord witness_record_;
+  Ticker witness_writes_{100ms};
   protocol::CheckInReply successor_;  // For the next run.
 
   std::map<LinkId, std::pair<MasterProcess*, std::shared_ptr<Link>>> links_;

@@ -176,6 +176,9 @@ void remove_sockets(const Cluster& cluster) {
       }
     }
     if (!fs::equivalent(folder, cluster.dir, ignored)) {
+      for (const char* witness_file : {".witness0", ".witness1"}) {
+        fs::remove(folder / (owner.name + witness_file), ignored);
+      }
       fs::remove(folder, ignored);
     }
   }

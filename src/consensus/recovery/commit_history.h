@@ -10,9 +10,10 @@
 
 namespace poolkv {
 
-// The proposals that one leader has committed so far. They are known by the first, since the leader
-// of a false history may have the same term, and by the term span before, so that a false history
-// never comes to have a later term span of the true one. All zero if there are none.
+// The proposals that one leader has committed so far. They are known by the first, which the state
+// machine must make unique, since the leader of a false history may have the same term; and by the
+// term span before, so that a false history never comes to have a later term span of the true one.
+// All zero if there are none.
 struct TermSpan {
   // With the next proposal that is committed, which may begin another.
   void go_on(Term entry_term, LogIndex index, ByteSpan entry) {

@@ -3,9 +3,11 @@
 #include <deque>
 
 #include "base/format_mark.h"
+#include "base/sabotage.h"
 #include "base/spinning_mutex.h"
 #include "base/ticker.h"
 #include "consensus/groups.h"
+#include "master/core/salt.h"
 
 namespace poolkv::master {
 
@@ -15,28 +17,26 @@ template <class Command>
 class Proposals {
  public:
   // So many groups share the masters' links.
-  Proposals(consensus::Groups& groups, GroupId group, Format format, size_t among = kMostWindows)
+  Proposals(consensus::Groups& groups, GroupId group, Format format, Salt salt,
+            size_t among = kMostWindows)
       : groups_(groups),
         group_(group),
         largest_window_(kAllWindows / std::clamp(among, kFewestWindows, kMostWindows)),
-        format_(format) {}
+        format_(format),
+        salt_(salt) {}
 
   // Of the commands that are added from now on.
   Format format() const { return format_; }
-  void raise_format(Format format) {
+  // No other thread's command of that format gets ahead of the `first`.
+  void raise_format(Format format, const Command& first) {
     const std::lock_guard lock(mutex_);
     format_ = std::max(format_.load(), format);
+    append(first);
   }
 
   void add(const Command& command) {
     const std::lock_guard lock(mutex_);
-    if (entries_.empty() || entries_.back().bytes.size() >= kEntryBytes ||
-        entries_.back().format != format_) {
-      entries_.push_back({format_});
-      append_mark(format_, entries_.back().bytes);
-    }
-    encode(command, format_, entries_.back().bytes);
-    ++entries_.back().commands;
+    append(command);
   }
 
   // Returns how many commands it has proposed. A window that has grown to its full size may be
@@ -89,6 +89,24 @@ class Proposals {
   static constexpr size_t kMostWindows = 48;
   static constexpr Duration kShortLease = 200ms;  // About half of a fresh one.
 
+  void append(const Command& command) {
+    if (entries_.empty() || entries_.back().bytes.size() >= kEntryBytes ||
+        entries_.back().format != format_) {
+      begin_entry();
+    }
+    encode(command, format_, entries_.back().bytes);
+    ++entries_.back().commands;
+  }
+
+  void begin_entry() {
+    entries_.push_back({format_});
+    append_mark(format_, entries_.back().bytes);
+    if (const std::optional<Salt> salt = std::exchange(salt_, std::nullopt);
+        salt && format_ >= Salt::kSince && enforced(Safeguard::kSaltTermSpans)) {
+      encode(Command(*salt), format_, entries_.back().bytes);
+    }
+  }
+
   // Heartbeats travel behind the entries, and lookups stop when the lease that they bring runs out.
   // So when that gets short, commands wait here and not on the way to the followers.
   void fit_window(Time now) {
@@ -104,6 +122,7 @@ class Proposals {
   const size_t largest_window_;
   mutable SpinningMutex mutex_;
   std::atomic<Format> format_;
+  std::optional<Salt> salt_;  // Until the first entry.
   std::deque<Entry> entries_;
   std::atomic<size_t> unapplied_bytes_ = 0;
   size_t window_bytes_ = largest_window_ / 2;

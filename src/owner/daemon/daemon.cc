@@ -47,7 +47,8 @@ Daemon::Daemon(const Options& options, Parts parts)
            .congestion_control = options.congestion_control,
            .spin = options.daemon.spin})),
       core_(parts_.identity, {entropy(), entropy()},
-            FleetSelector({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet),
+            FleetSelector({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet,
+                          parts_.witness_files->found()),
             parts_.kept->environment(*this, *transport_, parts_.drive.get()), entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
@@ -322,6 +323,9 @@ void Daemon::do_periodic_tasks() {
   const WorkerFacts facts = parts_.gateway->facts();
   tell([&](Time) {
     core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
+    if (std::optional<WitnessRecord> record = core_.links().witness_record()) {
+      parts_.witness_files->keep(*std::move(record));
+    }
   });
   if (leave_by_) {
     stop_when_drained();

@@ -9,6 +9,7 @@
 #include "owner/daemon/metrics.h"
 #include "owner/daemon/options.h"
 #include "owner/daemon/outbox.h"
+#include "owner/disk/witness_files.h"
 #include "transfer/tcp/tcp_transport.h"
 
 namespace poolkv::owner {
@@ -33,6 +34,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
     std::unique_ptr<Gateway> gateway;
     protocol::CheckInReply inherited_fleet;
     std::unique_ptr<FileDrive> drive;  // Null without a disk.
+    std::unique_ptr<WitnessFiles> witness_files;
   };
 
   struct Ending {

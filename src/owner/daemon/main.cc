@@ -47,6 +47,11 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
   if (!drive) {
     return drive.error();
   }
+  auto witness_files =
+      WitnessFiles::open(state_folder(options), options.daemon.name, options.fresh);
+  if (!witness_files) {
+    return witness_files.error();
+  }
   auto pool = KeptPool::open(options);
   if (!pool) {
     return pool.error();
@@ -59,7 +64,8 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
                        std::move(*pool),
                        std::move(*gateway),
                        inherited_fleet(),
-                       std::move(*drive)};
+                       std::move(*drive),
+                       std::move(*witness_files)};
 }
 
 // Everything is given back by the time that it returns: the pool, the ports and the socket.

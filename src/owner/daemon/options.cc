@@ -33,9 +33,14 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add_size("--disk-size", options.disk_bytes, "how much room to take there");
   flags.add_size("--disk-write-limit", options.disk_write_limit,
                  "how much to write there each second, on average; 0 for no limit");
+  flags.add_folder(
+      "--state-dir", options.state_dir,
+      "where to remember the masters' progress, if not $STATE_DIRECTORY or else beside --socket");
   flags.add("--keeper", options.keeper,
             "poolkv-keeper's socket, if not --socket with .keeper added");
-  flags.add("--fresh", options.fresh, "drop all values that the keeper and the disk hold")
+  flags
+      .add("--fresh", options.fresh,
+           "drop all values that the keeper and the disk hold, and forget the masters' progress")
       .for_one_start();
   flags.add("--restart-at-sigterm", options.restart_at_sigterm,
             "take SIGTERM for SIGUSR2 if the keeper still runs this much later; 0 for never");
@@ -118,6 +123,17 @@ Result<std::optional<DriveOptions>> drive_options(const Options& options) {
 
 std::string keeper_socket(const Options& options) {
   return options.keeper.empty() ? keeper::socket_beside(options.socket) : options.keeper;
+}
+
+// The variable is systemd's.
+std::filesystem::path state_folder(const Options& options) {
+  if (!options.state_dir.empty()) {
+    return options.state_dir;
+  }
+  const char* given = std::getenv("STATE_DIRECTORY");
+  const std::string_view folders = given != nullptr ? given : "";
+  return folders.empty() ? std::filesystem::path(options.socket).parent_path() / "."
+                         : std::filesystem::path(folders.substr(0, folders.find(':')));
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {

@@ -27,6 +27,7 @@ struct Options {
   uint64_t disk_bytes = 0;
   // What a drive of 7.68 TB endures, if it is rated for three writes a day.
   uint64_t disk_write_limit = 256 * kMiB;
+  std::string state_dir;
   std::string keeper;
   bool fresh = false;
   // Lets a pod be replaced without moving its pool, where SIGTERM is the only signal. Off, since a
@@ -56,6 +57,7 @@ void add_flags(service::Flags& flags, Options& options);
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening);
 Result<std::optional<DriveOptions>> drive_options(const Options& options);
 std::string keeper_socket(const Options& options);
+std::filesystem::path state_folder(const Options& options);
 Result<GatewayOptions> gateway_options(const Options& options);
 
 }  // namespace poolkv::owner

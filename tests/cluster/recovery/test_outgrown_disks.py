@@ -1,18 +1,19 @@
 """A disk from before the fleet grew, or was founded anew, begins no history (bugs 18 and K9)."""
 
+import time
+
 import pytest
 from changing_fleet import KEYS, ChangingFleet
 from roll_calls import assert_none_elects, awaited, excuse, paused
 
 from harness import metric, output_of, put_eventually, wait_until
 from hosts import Hosts, master_address
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
+UNTIL_RECORDED = 2  # Seconds. Nothing shows when an owner has written its witness record.
 
-@pytest.mark.parametrize(
-    "who_lists_all", ["master", "owners", pytest.param("nobody", marks=known_bug(18))]
-)
+
+@pytest.mark.parametrize("who_lists_all", ["master", "owners", "nobody"])
 def test_the_founders_old_disk_begins_no_history(hosts: Hosts, who_lists_all: str):
     fleet = ChangingFleet(hosts, "a", 2)
     founder = dict(fleet.listed)
@@ -28,13 +29,35 @@ def test_the_founders_old_disk_begins_no_history(hosts: Hosts, who_lists_all: st
         fleet.start("a", listed=fleet.listed if who_lists_all == "master" else founder)
         known = fleet.listed if who_lists_all == "owners" else founder
         for owner in fleet.owners:
+            if who_lists_all == "nobody":
+                owner.exit_status()  # So it starts without --fresh, and keeps its witness record.
             owner.restart(owner.argv_with("--masters", ",".join(known.values())))
-        with promise():
-            assert_none_elects(fleet.nodes["a"])
+        assert_none_elects(fleet.nodes["a"])
 
     fleet.start("b", "c")
     fleet.assert_serves("new")
     assert set(contents(fleet.owners[0], KEYS).values()) == {b"new"}
+
+
+def test_owners_that_come_back_empty_object_to_a_backup_until_they_start_fresh(hosts: Hosts):
+    fleet = ChangingFleet(hosts, "a", 2)
+    fleet.back_up("a")
+    fleet.put_through_every_owner("new")
+    time.sleep(UNTIL_RECORDED)
+    fleet.cut_power()
+    for owner in fleet.owners:
+        owner.crash()
+    fleet.restore("a")
+
+    fleet.start("a")
+    boot(fleet.owners)
+    assert_none_elects(fleet.nodes["a"])
+    assert "o0, o1" in fleet.problems()
+
+    for owner in fleet.owners:
+        owner.kill()
+    boot(fleet.owners)
+    fleet.put("anew")
 
 
 def test_a_listed_master_that_was_never_added_can_be_excused(hosts: Hosts):

@@ -3,14 +3,17 @@
 import shutil
 from functools import partial
 
+import pytest
+
 from harness import BIN, output_of, wait_until
-from known_bugs import known_bug, promise
-from reboots import boot, shut_down, start_with_disks
+from reboots import Start, boot, shut_down, start_with_disks
 from released import RELEASE_0_2, use_programs
 
 
-@known_bug(544, by_a_race=True)
-def test_an_upgraded_fleet_starts_though_owners_have_former_disks(start_cluster):
+@pytest.mark.parametrize("who_remembers", ["the root", "the owners"])
+def test_an_upgraded_fleet_starts_though_owners_have_former_disks(
+    start_cluster: Start, who_remembers: str
+) -> None:
     fleet = start_with_disks(partial(start_cluster, programs=RELEASE_0_2 / "bin"), "64MiB")
     master = fleet.masters[0]
     nodes = [master, *fleet.owners]
@@ -26,11 +29,14 @@ def test_an_upgraded_fleet_starts_though_owners_have_former_disks(start_cluster)
         shut_down([node])
         node.restart()
         fleet.tool("wait", node.name)
-    fleet.tool("upgrade", "finish")
+    if who_remembers == "the root":
+        fleet.tool("upgrade", "finish")
 
     shut_down(fleet.owners)
     shut_down([master])
+    if who_remembers == "the root":
+        for owner in fleet.owners:
+            owner.argv += ["--state-dir", str(fleet.dir / "empty")]
     boot(nodes)
 
-    with promise():
-        wait_until(master.is_ready, "the master serves", 20)
+    wait_until(master.is_ready, "the master serves")

@@ -196,7 +196,9 @@ class Cluster:
         def complaint():
             for process in self.daemons + self.workers + self.keepers:
                 process.check_alive()
-            status = self.tool.status() if reclaims_disks else None
+            restarted = sum(master.starts > 1 for master in self.masters)
+            has_cause = reclaims_disks and 2 * restarted >= len(self.masters)
+            status = self.tool.status() if has_cause else None
             if status and any(owner["awaits_order"] for owner in status["owners"]):
                 self.tool.order("reclaim-disks")
             unready = [daemon.name for daemon in self.daemons if daemon.page("/readyz") is None]

@@ -23,6 +23,7 @@ class Process:
         self.name = name
         self.argv = [str(word) for word in argv]
         self._output = output / f"{name}.log"
+        self.starts = 0
         self._child: subprocess.Popen | None = None
 
     def start(self, *flag_and_value):
@@ -30,6 +31,7 @@ class Process:
         argv = with_flag(self.argv, *flag_and_value) if flag_and_value else self.argv
         with self._output.open("a") as output:
             self._child = subprocess.Popen(argv, stdout=output, stderr=output)
+        self.starts += 1
 
     @property
     def has_exited(self) -> bool:

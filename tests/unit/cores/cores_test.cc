@@ -296,10 +296,11 @@ TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
 }
 
 TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
+  using Command = std::variant<Digest, master::Salt>;
   const auto entries_under_way = [](bool has_lease, size_t spare_bytes = 0) {
     Rig rig;
     rig.set_sure(has_lease);
-    master::Proposals<Digest> proposals(rig.groups(), GroupId{1}, kNewestFormat);
+    master::Proposals<Command> proposals(rig.groups(), GroupId{1}, kNewestFormat, {});
     for (int count = 0; count < 20'000; ++count) {
       proposals.add({});
     }
@@ -307,7 +308,7 @@ TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
     for (Duration passed{}; passed < 1s; passed += 10ms) {
       commands += proposals.flush(rig.now() + passed, spare_bytes);
     }
-    return commands * sizeof(Digest) / (16 * kKiB);
+    return commands * encode(Command(), kNewestFormat).size() / (16 * kKiB);
   };
   EXPECT_EQ(entries_under_way(true), 8);
   EXPECT_EQ(entries_under_way(false), 2);

@@ -39,6 +39,7 @@ spec:
         {{- if $hasDisk }}
         {{- include "poolkv.takeFolder" (list . "disk" "/var/cache/poolkv") | nindent 8 }}
         {{- end }}
+        {{- include "poolkv.takeFolder" (list . "state" "/var/lib/poolkv-owner") | nindent 8 }}
       containers:
         - name: owner
           {{- include "poolkv.container" . | nindent 10 }}
@@ -74,6 +75,8 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: POOLKV_SOCKET
               value: /run/poolkv/owner.sock
+            - name: STATE_DIRECTORY  # Not a flag, which an earlier image would refuse.
+              value: /var/lib/poolkv-owner
           ports:
             - {name: fleet, containerPort: 7200}
             - {name: http, containerPort: 9200}
@@ -86,6 +89,7 @@ spec:
             limits: {memory: {{ $memory }}}
           volumeMounts:
             - {name: socket, mountPath: /run/poolkv}
+            - {name: state, mountPath: /var/lib/poolkv-owner}
             - {name: credentials, mountPath: /etc/poolkv/owner, readOnly: true}
             {{- if $hasDisk }}
             - {name: disk, mountPath: /var/cache/poolkv}
@@ -97,6 +101,10 @@ spec:
         {{- end }}
         - name: socket
           hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}
+        - name: state
+          hostPath:
+            path: /var/lib/poolkv-owner/{{ .Release.Namespace }}.{{ .Release.Name }}
+            type: DirectoryOrCreate
         - name: credentials
           secret: {secretName: {{ quote .Values.credentials.owner }}, defaultMode: 288}  # 0440
 {{- end }}

@@ -11,6 +11,7 @@
 #include "master/core/membership/relayed_roster.h"
 #include "master/core/membership/roster.h"
 #include "master/core/membership/shard_map.h"
+#include "master/core/salt.h"
 #include "protocol/admin.h"
 
 namespace poolkv::master {
@@ -70,7 +71,7 @@ struct NoteFormerFleet {
 // A log entry is a batch of these.
 using RootCommand =
     std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth, protocol::Order,
-                 SucceedMaster, Seal, SetPool, protocol::NamespaceRequest, NoteFormerFleet>;
+                 SucceedMaster, Seal, SetPool, protocol::NamespaceRequest, NoteFormerFleet, Salt>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -155,6 +156,7 @@ class FleetState {
   void carry_out(const protocol::Order& order, RootEffect& effect);
   void carry_out(const SucceedMaster& succession, RootEffect& effect);
   void carry_out(const protocol::NamespaceRequest& request, RootEffect& effect);
+  void carry_out(const Salt& /*salt*/, RootEffect& /*effect*/) {}
   void carry_out(const Seal& /*seal*/, RootEffect& /*effect*/) {}
 
   // These return what is wrong with the order, if anything.

@@ -59,6 +59,17 @@ class RootRestoration : public consensus::Restoration {
   Bytes bytes_;
 };
 
+// Only for an owner that has come over, which shows that the other fleet is the earlier.
+void note_former_fleet(const std::string& owner, const Context& context,
+                       Proposals<RootCommand>& proposals) {
+  const FleetState::Facts& facts = context.fleet.facts();
+  if (const auto former = context.owners.former_fleet_of(owner);
+      former && *facts.format >= NoteFormerFleet::kSince &&
+      std::ranges::count(*facts.former_fleets, *former) == 0) {
+    proposals.add(NoteFormerFleet{*former});
+  }
+}
+
 }  // namespace
 
 std::optional<Term> Root::leading_term() const {
@@ -124,7 +135,8 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   const FleetState::Facts& facts = fleet.facts();
   Time stamp;
   TermSpan term_span;
-  if (fleet.find(owner) != nullptr) {
+  if (const Member* member = fleet.find(owner)) {
+    note_former_fleet(member->identity.name, context_, leader_->proposals);
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
     watch.heartbeat = heartbeat;
@@ -162,12 +174,7 @@ void Root::on_register(const protocol::Register& request) {
   if (!leader_) {
     return;
   }
-  const FleetState::Facts& facts = context_.fleet.facts();
-  if (const auto former = context_.owners.former_fleet_of(request.identity.name);
-      former && *facts.format >= NoteFormerFleet::kSince &&
-      std::ranges::count(*facts.former_fleets, *former) == 0) {
-    leader_->proposals.add(NoteFormerFleet{*former});
-  }
+  note_former_fleet(request.identity.name, context_, leader_->proposals);
   leader_->proposals.add(request);
 }
 
@@ -297,8 +304,7 @@ void Root::complete_upgrade() {
     }
   }
   if (format > leader_->proposals.format()) {
-    leader_->proposals.raise_format(format);
-    leader_->proposals.add(Seal{});
+    leader_->proposals.raise_format(format, Seal{});
   }
 }
 

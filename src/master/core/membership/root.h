@@ -62,7 +62,7 @@ class Root : public consensus::StateMachine {
   struct Leader {
     Leader(Term term, Context& context, Format format, Time now)
         : term(term),
-          proposals(context.groups, kRootGroup, format),
+          proposals(context.groups, kRootGroup, format, Salt{context.random.next()}),
           listening_since(now),
           quotas(context.fleet, now) {}
 

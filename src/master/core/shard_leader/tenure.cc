@@ -22,7 +22,8 @@ Tenure::Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>
       first_roster_at_(roster.version == LogIndex{} ? now + with_drift(protocol::kServingLease)
                                                     : Time{}),
       roster_(roster.rank()),
-      proposals_(context.groups, shard, *roster.format, context.fleet.facts().settings.shards) {
+      proposals_(context.groups, shard, *roster.format, Salt{context.random.next()},
+                 context.fleet.facts().settings.shards) {
   sure_until_ = context.groups.sure_until(shard);
 }
 
@@ -56,9 +57,9 @@ void Tenure::follow_roster(Time now) {
   }
   if (roster.rank() > roster_) {
     roster_ = roster.rank();
-    proposals_.raise_format(*roster.format);
-    roster.format = proposals_.format();  // It never falls, even if the root is a backup's.
-    proposals_.add(roster);
+    // It never falls, even if the root is a backup's.
+    roster.format = std::max(*roster.format, proposals_.format());
+    proposals_.raise_format(*roster.format, roster);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "master/core/membership/roster.h"
+#include "master/core/salt.h"
 #include "master/core/shard_state/dedup_table.h"
 #include "master/core/shard_state/holdings_table.h"
 #include "master/core/shard_state/namespace_counts.h"
@@ -49,9 +50,9 @@ struct Sweep {
 };
 
 // A log entry is a batch of these.
-using ShardCommand =
-    std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
-                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit, Sweep>;
+using ShardCommand = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort,
+                                  protocol::Evict, Lose, Roster, Settle, protocol::Disown,
+                                  StartEmpty, protocol::Pin, Inherit, Sweep, Salt>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -142,6 +143,7 @@ class ShardState {
   void carry_out(const Roster& roster, Effect& effect);
   void carry_out(const Settle& settle, Effect& effect);
   void carry_out(const Sweep& sweep, Effect& effect);
+  static void carry_out(const Salt& /*salt*/, Effect& /*effect*/) {}
   static void carry_out(const StartEmpty& start, Effect& effect);
 
   // Runs `write`, which returns its outcome, unless it is decided already.

@@ -77,7 +77,27 @@ protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   check_in.sent = now;
   check_in.is_unattached = own_.version == LogIndex{} && !has_kept_pool_;
   check_in.abstains = (is_opening_disk_ && own_.version == LogIndex{}) || may_be_outgrown(link);
+  check_in.disks_fleet = disks_fleet_;
+  if (*check_in.is_unattached && witness_record_.fleet != FleetId{}) {
+    speak_for_last_run(link, check_in);
+  }
   return check_in;
+}
+
+// A roll call counts this owner before it has chosen, and so must hear what it knows by then.
+void FleetSelector::speak_for_last_run(const Link& asker, protocol::CheckIn& check_in) const {
+  *check_in.abstains |= asker.disk == MasterId{};
+  if (asker.said.fleet == witness_record_.fleet) {
+    check_in.fleet = witness_record_.fleet;
+    check_in.observed_commits = witness_record_.observed_commits;
+  }
+}
+
+std::optional<WitnessRecord> FleetSelector::take_own_witness_record() {
+  if (!has_chosen() || witness_record_.fleet != own_.fleet) {
+    return std::nullopt;
+  }
+  return std::exchange(witness_record_, {});
 }
 
 // An owner that remembers nothing still has its list, which no backup has taken back in time.

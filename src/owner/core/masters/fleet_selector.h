@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/clock.h"
-#include "protocol/control.h"
+#include "owner/core/masters/witness_record.h"
 
 namespace poolkv::owner {
 
@@ -27,8 +27,11 @@ class FleetSelector {
   static constexpr Duration kMasterGoneAfter = 4s;
 
   // A run that follows its predecessor's fleet to a `successor` has nothing to choose.
-  explicit FleetSelector(Addresses configured, protocol::CheckInReply successor = {})
-      : configured_(std::move(configured)), own_(std::move(successor)) {}
+  explicit FleetSelector(Addresses configured, protocol::CheckInReply successor = {},
+                         WitnessRecord witness_record = {})
+      : configured_(std::move(configured)),
+        own_(std::move(successor)),
+        witness_record_(std::move(witness_record)) {}
 
   void on_link_up(LinkId link, DialledMaster master) { links_[link] = {std::move(master)}; }
   void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply, Time now);
@@ -41,6 +44,9 @@ class FleetSelector {
   bool resume(protocol::FleetId fleet);
   // It has a kept pool of that fleet, which it would give up to join another.
   void note_kept_pool() { has_kept_pool_ = true; }
+  void note_disk_of(protocol::FleetId fleet) { disks_fleet_ = fleet; }
+  // Once, when this run proves to be of the same fleet as the last.
+  std::optional<WitnessRecord> take_own_witness_record();
   // The disk may yet object to the masters. So this owner helps no roll call, and chooses only a
   // fleet that has a leader without it.
   void set_opening_disk(bool is_opening) { is_opening_disk_ = is_opening; }
@@ -84,12 +90,15 @@ class FleetSelector {
       const protocol::CheckInReply& other) const;  // Only resets, by release 0.1, lie between.
   // Whether half of the configured masters are silent, and unknown to that one.
   bool may_be_outgrown(const Link& asker) const;
+  void speak_for_last_run(const Link& asker, protocol::CheckIn& check_in) const;
   void take_news();
   Addresses addresses_of_masters() const;
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;
 
   Addresses configured_;
   protocol::CheckInReply own_;
+  WitnessRecord witness_record_;  // The last run's. It has no say in the choice.
+  protocol::FleetId disks_fleet_{};
   std::map<LinkId, Link> links_;
   Time root_heard_;
   bool has_kept_pool_ = false;

@@ -20,8 +20,15 @@ constexpr Duration kLastOfEarlierLease = 100ms;
 }  // namespace
 
 void MasterLinks::remember(std::span<const ObservedCommit> observed_commits) {
-  for (const ObservedCommit& seen : observed_commits) {
-    groups_.push_back({.term = seen.term, .seen = seen});
+  const auto progress = [](const ObservedCommit& seen) {
+    return std::tuple(seen.change_id, seen.term_span.term, seen.term_span.last, seen.term);
+  };
+  groups_.resize(std::max(groups_.size(), observed_commits.size()));
+  for (size_t id = 0; const ObservedCommit& seen : observed_commits) {
+    if (Group& group = groups_[id++]; progress(seen) > progress(group.seen)) {
+      group.term = seen.term;
+      group.seen = seen;
+    }
   }
   told_observed_commits_.clear();
 }
@@ -30,6 +37,13 @@ std::vector<ObservedCommit> MasterLinks::observed_commits() const {
   std::vector<ObservedCommit> all;
   std::ranges::transform(groups_, std::back_inserter(all), &Group::seen);
   return all;
+}
+
+std::optional<WitnessRecord> MasterLinks::witness_record() const {
+  if ((!has_root() && state_.self == Incarnation{}) || !enforced(Safeguard::kKeepWitnessRecord)) {
+    return std::nullopt;
+  }
+  return WitnessRecord{fleet_selector_.fleet(), observed_commits()};
 }
 
 void MasterLinks::on_link_up(LinkId link, DialledMaster master, Format format) {
@@ -329,9 +343,13 @@ void MasterLinks::check_in(LinkId link) {
   if (holds_check_ins_) {
     return;
   }
+  if (const std::optional<WitnessRecord> record = fleet_selector_.take_own_witness_record()) {
+    remember(record->observed_commits);
+  }
   protocol::CheckIn check_in = fleet_selector_.check_in(link, state_.now);
   check_in.suspects_disk = suspect_disks_.suspects(link);
-  if (told_observed_commits_.insert(link).second || suspect_disks_.suspects_any()) {
+  if (check_in.fleet == fleet_selector_.fleet() &&
+      (told_observed_commits_.insert(link).second || suspect_disks_.suspects_any())) {
     check_in.observed_commits = observed_commits();
   }
   outbox_.send(link, check_in);

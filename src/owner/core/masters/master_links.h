@@ -38,6 +38,8 @@ class MasterLinks {
   // Before the first check-in: what the predecessors have seen of each group.
   void remember(std::span<const ObservedCommit> observed_commits);
   std::vector<ObservedCommit> observed_commits() const;
+  // For the next run. Empty until this one has found a root: the last run's stands so long.
+  std::optional<WitnessRecord> witness_record() const;
 
   void on_link_up(LinkId link, DialledMaster master, Format format);
   Format format_of(LinkId link) const { return outbox_.format_of(link); }

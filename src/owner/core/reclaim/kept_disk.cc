@@ -56,6 +56,7 @@ void KeptDisk::on_opened(std::optional<DiskContents> contents) {
   if (contents) {
     stage_ = Stage::kOpened;
     label_ = std::move(contents->label);
+    links_.fleet_selector().note_disk_of(label_.fleet);
     rows_ = std::move(contents->rows);
     if (label_.id != 0 && !fleet_.has_inherited() && !is_late_) {
       fleet_.inherit(protocol::PoolId{label_.id}, label_.fleet, label_.observed_commits);
