@@ -2,4 +2,4 @@
 
 | Commit | Flags of `poolkv-sim` | Failure |
 |---|---|---|
-| e9a8a97a | `--disks --zones --seed 21060063` | The p99 of reads grows too much. It passes at daa44ccb, with other faults. Values that used to be evicted may now wait for a paused holder. |
+| 77d5f522 | `--disks --zones --seed 21060042` | The p99 of reads grows 3.1 times. |

@@ -70,6 +70,7 @@ Safeguard named(std::string_view name) {
       {"shed-unwritten", Safeguard::kShedUnwritten},
       {"read-back-for-others", Safeguard::kReadBackForOthers},
       {"keep-doubt", Safeguard::kKeepDoubt},
+      {"write-in-laps", Safeguard::kWriteInLaps},
       {"write-out-before-going", Safeguard::kWriteOutBeforeGoing},
       {"move-pins-at-shutdown", Safeguard::kMovePinsAtShutdown},
       {"await-last-claim", Safeguard::kAwaitLastClaim},

@@ -152,6 +152,7 @@ enum class Safeguard {
   kWriteOutBeforeGoing,  // An owner leaves its values to its disk only when they are all there,
   kMovePinsAtShutdown,   // and its pins only if no other machine takes them.
   kReadBackForOthers,    // No owner counts on a closed disk for a copy that was not read first.
+  kWriteInLaps,          // What has found no room on that disk is tried again.
   // What stops and repairs may cost the others.
   kExpectStoppedBack,  // Nothing is evicted for a spare copy of an owner that may be restarting.
   kCrowdOnlyToEnd,     // No drain fills pools with pins unless it can end.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "sim/simulation.h"
+#include "sim/unusable_disks.h"
 
 namespace poolkv::sim {
 
@@ -17,6 +18,14 @@ constexpr int kMostSlowdown = 3;
 }  // namespace
 
 void Simulation::lose_a_zone() {
+  // A disk that is still out of use would be a second fault. Its owner leaves values to the other
+  // holders' disks, and if those are all in the lost zone, a get must wait for them.
+  for (OwnerProcess& owner : owners_) {
+    if (owner.drive() != nullptr && !owner.uses_its_disk()) {
+      mend_disk(cluster_, owner);
+      await([this] { return what_is_unhealed(); });
+    }
+  }
   await([this] { return what_shares_a_zone(); });
   const std::string zone = owners_[world_.random.below(owners_.size())].zone();
   const Duration calm = p99_outside(zone);

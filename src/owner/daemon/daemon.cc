@@ -516,8 +516,8 @@ void Daemon::on_worker_gone(WorkerId worker) {
   tell([&](Time now) { core_.on_worker_gone(worker, now); });
 }
 
-void Daemon::on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) {
-  parts_.kept->add_worker(worker, peer, leases);
+Result<> Daemon::on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) {
+  return parts_.kept->add_worker(worker, peer, leases);
 }
 
 void Daemon::on_worker_removed(WorkerId worker) {

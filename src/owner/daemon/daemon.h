@@ -102,7 +102,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
   std::vector<SlotId> slots_reserved_by(WorkerId worker) override;
   void on_worker_gone(WorkerId worker) override;
-  void on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) override;
+  Result<> on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) override;
   void on_worker_removed(WorkerId worker) override;
 
   void on_events(std::span<const transfer::Event> events) override;

@@ -39,12 +39,16 @@ ParcelId parcel_of(WorkerId worker) {
   return ParcelId{kFirstWorkerParcel + raw(worker)};
 }
 
-Parcel parcel_with(Bytes note, std::initializer_list<const Fd*> files) {
+Result<> put_parcel(keeper::Deposit& deposit, ParcelId id, Bytes note,
+                    std::initializer_list<const Fd*> files) {
   Parcel parcel{std::move(note)};
   for (const Fd* file : files) {
-    parcel.files.push_back(file->duplicate());
+    if (!parcel.files.emplace_back(file->duplicate())) {
+      return errno_error("cannot hold a file for the keeper");
+    }
   }
-  return parcel;
+  deposit.put(id, std::move(parcel));
+  return {};
 }
 
 Error untrusted(std::string reason) {
@@ -165,7 +169,9 @@ Result<> KeptPool::take_over(const Options& options) {
     return taken;
   }
   if (bytes > table_.pool_bytes()) {
-    deposit_pool();
+    if (Result<> put = deposit_pool(); !put) {
+      return put;
+    }
     table_.grow_pool(bytes);
   }
   last_words().index_is_void = false;
@@ -211,17 +217,21 @@ Result<> KeptPool::create(const Options& options) {
   pool_ = *std::move(pool);
   former_workers_.emplace(*pool_);
   table_ = CopyTable::create(file_->table(), options.pool_bytes, entropy() | 1);
-  deposit_pool();
+  if (Result<> put = deposit_pool(); !put) {
+    return put;
+  }
   deposit_.start(last_words().receipt);
   return {};
 }
 
-void KeptPool::deposit_pool() {
+Result<> KeptPool::deposit_pool() {
   for (uint64_t id = kFirstSegmentParcel; const pool::SharedMemory& segment : pool_->segments()) {
-    deposit_.put(ParcelId{id++}, parcel_with({}, {&segment.file}));
+    if (Result<> put = put_parcel(deposit_, ParcelId{id++}, {}, {&segment.file}); !put) {
+      return put;
+    }
   }
   const PoolNote note{.owner = name_, .huge_page_bytes = pool_->huge_page_bytes()};
-  deposit_.put(kPoolParcel, parcel_with(encode(note), {&file_->file()}));
+  return put_parcel(deposit_, kPoolParcel, encode(note), {&file_->file()});
 }
 
 Environment KeptPool::environment(Host& host, transfer::Transport& transport, Drive* drive) {
@@ -240,9 +250,9 @@ void KeptPool::slide(Extent from, Extent to) {
       last_words().slide, [this](Extent part) { return pool_->bytes(part); }, from, to.offset);
 }
 
-void KeptPool::add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases) {
+Result<> KeptPool::add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases) {
   const WorkerNote note{pool::slot_limit(pool_->size())};
-  deposit_.put(parcel_of(id), parcel_with(encode(note), {&peer.pidfd, &leases}));
+  return put_parcel(deposit_, parcel_of(id), encode(note), {&peer.pidfd, &leases});
 }
 
 void KeptPool::remove_worker(WorkerId id) {

@@ -23,7 +23,7 @@ class KeptPool {
   void slide(Extent from, Extent to);
 
   // Before the worker gets any file.
-  void add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases);
+  Result<> add_worker(WorkerId id, const LocalPeer& peer, const Fd& leases);
   void remove_worker(WorkerId id);
 
   // Keeps in touch with the keeper. Gives the former workers that are gone since the last call.
@@ -45,7 +45,7 @@ class KeptPool {
   Result<> take_over(const Options& options);
   Result<> take_over_workers();
   Result<> create(const Options& options);
-  void deposit_pool();
+  Result<> deposit_pool();
 
   keeper::Deposit deposit_;
   const std::string name_;

@@ -40,9 +40,11 @@ class GatewayEvents {
   // Once. It will ask nothing more, and can touch the pool only where its lease table says.
   virtual void on_worker_gone(WorkerId worker) = 0;
 
-  // Before it gets any file, and once it holds nothing any more.
-  virtual void on_worker_added(WorkerId /*worker*/, const LocalPeer& /*peer*/,
-                               const Fd& /*leases*/) {}
+  // Before it gets any file, and once it holds nothing any more. An error refuses it.
+  virtual Result<> on_worker_added(WorkerId /*worker*/, const LocalPeer& /*peer*/,
+                                   const Fd& /*leases*/) {
+    return {};
+  }
   virtual void on_worker_removed(WorkerId /*worker*/) {}
 };
 

@@ -53,7 +53,10 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
                  Mailboxes(std::move(mailboxes->mapping))},
       destroy);
   pool.add_worker(id, worker->leases);
-  events.on_worker_added(id, worker->peer, leases->file);
+  if (const Result<> added = events.on_worker_added(id, worker->peer, leases->file); !added) {
+    pool.remove_worker(id);
+    return added.error();
+  }
 
   std::vector<const Fd*> files = {&pool.index_file(), &leases->file, &mailboxes->file};
   for (const SharedMemory& segment : pool.segments()) {

@@ -1,5 +1,7 @@
 """Bug K3: an owner that stops keeps its pins on its disk, so nothing is evicted for spare ones."""
 
+import pytest
+
 from harness import KIB, Cluster, metric, payload, put_eventually, wait_until
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
@@ -45,4 +47,17 @@ def test_owners_that_stop_in_turn_move_only_the_last_copies_of_pins(start_cluste
     assert contents(fleet.owners[3], pins) == pins
     boot(fleet.owners[:2])
     fleet.tool("wait")
+    assert not missing(fleet, values)
+
+
+@pytest.mark.parametrize("hosts", [3, 5])
+def test_hosts_power_off_though_their_masters_go_too(start_cluster: Start, hosts: int) -> None:
+    """Bug 624. On each host, the units stop the owner and then the master."""
+    fleet = start_with_disks(start_cluster, "128MiB", hosts, 3, "--drain-timeout 2s")
+    values = stock(fleet, pins=20, others=20)
+    for host in range(2):
+        shut_down([fleet.owners[host]])
+        shut_down([fleet.masters[host]])
+    shut_down(fleet.owners[2:])
+    boot(fleet.masters[:2] + fleet.owners)
     assert not missing(fleet, values)

@@ -48,6 +48,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards expect-stopped-back crowd-only-to-end make-way-when-stuck repair-in-turns)
   list(APPEND tests DeparturesTest.ARestart* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
                     RepairsTest.ASourceSends*)
+  list(APPEND safeguards write-in-laps)
+  list(APPEND tests *HardStopsAmidClaims*)
   list(APPEND safeguards compare-holdings await-in-doubt)
   list(APPEND tests Audits.OnlyEnded* AuditsInDoubt.*)
   list(APPEND safeguards spare-named-stripes read-notices-first time-posted-revocations)

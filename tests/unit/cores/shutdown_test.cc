@@ -113,7 +113,31 @@ TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedBeforeTheirClaimsWriteTheirPools
   expect_latest_on_both_disks(last_);
 }
 
-TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom) {
+// The parameter is how many milliseconds of claiming come before the stop.
+class HardStopsAmidClaims : public HardStopsWithKeepers, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AtAnyMoment, HardStopsAmidClaims, testing::Values(0, 60, 120, 180));
+
+TEST_P(HardStopsAmidClaims, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom) {
+  put_more(5 * kInAPool);
+  write_nothing_more();
+  put_more(32);
+  rig_.hold_checks(true);
+  rig_.restart(0, {});
+  rig_.restart(1, {});
+  write_nothing_more();
+  rig_.pass(1s);
+  rig_.set_latency(0, 50ms);
+  rig_.set_latency(1, 50ms);
+  rig_.hold_checks(false);
+  rig_.pass(GetParam() * 1ms);
+  ASSERT_GT(*rig_.owner(0).report(rig_.now()).unreclaimed_copies, 0);
+  ASSERT_EQ(rig_.drive(0).row_of(key(last_)), nullptr);
+  stop_both();
+  ASSERT_TRUE(both_go(30s));
+  expect_latest_on_both_disks(32);
+}
+
+TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMakeRoom) {
   put_more(5 * kInAPool);
   write_nothing_more();
   put_more(32);

@@ -7,17 +7,24 @@ using protocol::OwnerState;
 namespace {
 
 constexpr Duration kStuckAfter = 10s;
+// A pin that has moved may be missing from both owners' figures for a while.
+constexpr Duration kTimeToHearAll = 2s;
 
 }  // namespace
 
 void DrainLine::review(const Roster& roster, Time now) {
   waiting_.clear();
-  hopeless_.clear();
+  std::erase_if(hopeless_until_, [&](const auto& hopeless) { return now >= hopeless.second; });
   const std::vector<Drain> drains = drains_in_order(roster);
   const uint64_t room = drains.empty() ? 0 : room_for_pins(roster);
   for (const Drain& drain : drains) {
     if (drain.pinned_bytes > room) {
-      hopeless_.push_back(drain.owner);
+      hopeless_until_[drain.owner] = now + kTimeToHearAll;
+    }
+  }
+  for (const Roster::Entry& entry : roster.entries) {
+    if (entry.state == OwnerState::kDraining && !leases_.has_epoch(entry.incarnation)) {
+      hopeless_until_[entry.incarnation] = now + kTimeToHearAll;  // For all that this leader knows.
     }
   }
   if (drains.size() < 2) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "master/core/membership/fleet_state.h"
 #include "master/core/shard_leader/serving_leases.h"
 
@@ -16,7 +18,7 @@ class DrainLine {
   void review(const Roster& roster, Time now);
   bool must_wait(Incarnation owner) const { return std::ranges::count(waiting_, owner) > 0; }
   // Whether the live pools could not hold all of that owner's pins, though they held nothing else.
-  bool is_hopeless(Incarnation owner) const { return std::ranges::count(hopeless_, owner) > 0; }
+  bool is_hopeless(Incarnation owner) const { return hopeless_until_.contains(owner); }
 
  private:
   struct Drain {
@@ -34,7 +36,7 @@ class DrainLine {
   const FleetState& fleet_;
   const ServingLeases& leases_;
   std::vector<Incarnation> waiting_;
-  std::vector<Incarnation> hopeless_;
+  std::map<Incarnation, Time> hopeless_until_;
   Drain first_;
   Time stuck_at_;  // Unless the first has moved some more by then.
 };

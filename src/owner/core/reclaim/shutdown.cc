@@ -59,8 +59,11 @@ void Shutdown::step(bool is_overdue) {
     stage_ = is_written ? Stage::kGone : stage_;
     return;
   }
-  if (!is_written) {
+  if (!is_written && enforced(Safeguard::kWriteInLaps)) {
     write_more(is_overdue);
+  }
+  if (!links_.has_every_lease(context_.now)) {
+    drain_.tell_everyone();
   }
   const bool is_disk_ready = is_written && disk_.outlives_run();
   // Inherited copies must be claimed before they can be written, move or make room.
@@ -69,7 +72,8 @@ void Shutdown::step(bool is_overdue) {
       writing_.is_stuck(!is_disk_ready, claims + write_behind_.finished_writes(), context_.now);
   const bool is_moving_stuck =
       moving_.is_stuck(can_values_move(), claims + drain_.finished_moves(), context_.now);
-  const bool does_nobody_take = is_fleet_stopping() || (is_moving_stuck && is_overdue);
+  const bool does_nobody_take =
+      is_fleet_stopping() || (is_overdue && (is_moving_stuck || drain_.has_everyone_told()));
 
   if (is_moving_stuck && is_overdue && fleet_.is_leaving()) {
     fleet_.set_stuck(true);
@@ -114,7 +118,7 @@ void Shutdown::evict(const Copy& copy) {
           .key = value.key, .value = value.id, .asker = context_.self, .spares_others = true});
 }
 
-// Without masters nothing shows that no machine would take them.
+// Without masters only the other owners can say that none would take them.
 bool Shutdown::are_pins_seen_to(bool is_overdue, bool does_nobody_take) const {
   if (does_nobody_take || !enforced(Safeguard::kMovePinsAtShutdown)) {
     return true;

@@ -34,6 +34,23 @@ void GracefulStop::ask_others() {
   }
 }
 
+void GracefulStop::tell_everyone() {
+  if (!tellings_.due(context_.now)) {
+    return;
+  }
+  for (const Incarnation owner : fleet_.live_owners()) {
+    if (owner != context_.self) {
+      ask(owner, {});
+    }
+  }
+}
+
+bool GracefulStop::has_everyone_told() const {
+  return std::ranges::all_of(fleet_.live_owners(), [&](Incarnation owner) {
+    return owner == context_.self || stopping_.contains(owner);
+  });
+}
+
 size_t GracefulStop::places() const {
   const DiskCopies& disk = copies_.disk();
   const bool has_any = !fleet_.leaves_values_on_disk() || disk.pins_in(DiskStage::kSaved) > 0;
@@ -99,6 +116,9 @@ void GracefulStop::ask(Incarnation partner, std::span<const WriteId> values) {
 
 // Of owners that stop together the oldest goes first, or each would undo the other's answers.
 void GracefulStop::on_leaving(const protocol::Leaving& leaving) {
+  if (stopping_.insert(leaving.sender).second) {
+    absl::erase_if(stopping_, [&](Incarnation owner) { return fleet_.is_fenced(owner); });
+  }
   const bool stays =
       stage_ == Stage::kServing || (stage_ == Stage::kStopping && leaving.sender < context_.self);
   if (!stays || leaving.values.size() > protocol::kMostValuesInNote) {

@@ -34,6 +34,9 @@ class GracefulStop {
   // disk, only pins are to move, and `may_go` judges only those.
   void begin();
   void ask_others();
+  // For when no master can tell the others that it stops, nor it that they do.
+  void tell_everyone();
+  bool has_everyone_told() const;
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
   void on_moved_away() { ++finished_moves_; }
@@ -96,6 +99,8 @@ class GracefulStop {
   Time began_;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;
+  absl::flat_hash_set<Incarnation> stopping_;  // By their own word.
+  Ticker tellings_{1s};
   size_t next_place_ = 0;
   uint64_t finished_moves_ = 0;
   std::map<GroupId, protocol::NoMoreMoves> no_more_moves_;
