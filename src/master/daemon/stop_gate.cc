@@ -40,7 +40,10 @@ bool may_avert_roll_call(const MasterStatus& own, const admin::FleetStatus& flee
     for (const admin::MasterSummary& other : fleet.masters) {
       if (other.info.name != own.name && consensus::has_name_of(group.voters, other.info.id)) {
         const bool is_live = other.state == admin::MasterState::kLive;
-        able += is_live && !other.disk_stalled ? 1 : 0;
+        const bool is_only_cut_off = silent.contains(other.info.name) &&
+                                     std::ranges::count(own.witnesses.heard, other.info.id,
+                                                        &protocol::Witnesses::Heard::disk) > 0;
+        able += (is_live && !other.disk_stalled) || is_only_cut_off ? 1 : 0;
         perhaps_able += is_live || silent.contains(other.info.name) ? 1 : 0;
       }
     }
@@ -53,23 +56,24 @@ bool may_avert_roll_call(const MasterStatus& own, const admin::FleetStatus& flee
 
 }  // namespace
 
-StopGate::Verdict StopGate::judge() const {
+StopGate::Verdict StopGate::judge(const MasterStatus& before) const {
   Result<admin::Survey> survey = admin::fetch_survey(access_, kPatienceWithElections);
-  if (!survey) {  // This process may itself have been paused.
-    survey = admin::fetch_survey(access_);
-  }
-  if (!survey) {
-    return Verdict::kGo;  // It is of no fleet, or of a stray one.
+  if (!survey) {  // For good if this is a stray master. Any other was paused, or short of
+                  // something.
+    const bool may_be_needed =
+        before.caught_up && before.claimants.empty() &&
+        admin::is_laid_out_for_failure(before.settings, before.masters.size());
+    return may_be_needed ? Verdict::kStay : Verdict::kGo;
   }
   Names asked;
-  MasterStatus own;
+  MasterStatus own = before;
   for (MasterStatus& answer : survey->answers) {
     if (answer.name == name_) {
       answer.disk_stalled = false;  // Whether the others suffice does not depend on it.
     } else {
       answer.disk_stalled |= answer.stop->is_imminent;  // Nor can that one be counted on.
     }
-    if (answer.id == self_) {
+    if (answer.id == own.id) {
       own = answer;
     }
     if (answer.stop->is_asked) {
@@ -121,7 +125,8 @@ bool StopGate::opens(Time now) {
 
 // This thread answers for this master, so the intent is in its answer too.
 void StopGate::ask_masters() {
-  std::packaged_task<Verdict()> task([this] { return judge(); });
+  std::packaged_task<Verdict()> task(
+      [this, own = server_.master().status(Clock::now())] { return judge(own); });
   verdict_ = task.get_future();
   asker_ = try_thread(std::move(task));
   server_.set_stop_intent({.is_asked = true, .is_imminent = asker_.joinable()});

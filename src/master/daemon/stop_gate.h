@@ -14,10 +14,7 @@ namespace poolkv::master {
 class StopGate {
  public:
   StopGate(Server& server, std::string name, admin::Access access)
-      : server_(server),
-        self_(server.master().status(Clock::now()).id),
-        name_(std::move(name)),
-        access_(std::move(access)) {}
+      : server_(server), name_(std::move(name)), access_(std::move(access)) {}
 
   // Call it again and again, from when the stop is asked for until it is true. It never waits.
   bool opens(Time now);
@@ -26,10 +23,9 @@ class StopGate {
   enum class Verdict { kStay, kGo, kGoWithAll };
 
   void ask_masters();
-  Verdict judge() const;  // On the asker's thread.
+  Verdict judge(const protocol::MasterStatus& before) const;  // On the asker's thread.
 
   Server& server_;
-  const MasterId self_;
   const std::string name_;
   const admin::Access access_;
   Time next_try_;

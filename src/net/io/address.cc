@@ -49,7 +49,8 @@ Result<Address> look_up(std::string_view text, int flags) {
   addrinfo* found = nullptr;
   const std::string port = std::to_string(parts->port);
   if (const int error = getaddrinfo(parts->host.c_str(), port.c_str(), &hints, &found)) {
-    return Error{error == EAI_AGAIN ? ErrorCode::kRetry : ErrorCode::kSystem,
+    const bool may_pass = error == EAI_AGAIN || error == EAI_SYSTEM || error == EAI_MEMORY;
+    return Error{may_pass ? ErrorCode::kRetry : ErrorCode::kSystem,
                  "cannot resolve '" + parts->host + "': " + gai_strerror(error)};
   }
   // Listener and dialer must pick alike when a name has both kinds of address.
