@@ -11,4 +11,7 @@ ones with it, but for no more than 50 ms in a second, and not at all during a st
 
 **Tests.** `test_daemons_serve_while_their_log_is_stalled` and `LogSink.*`.
 
-**Cost.** A thread in each daemon. The last words of one that fails are still written directly, so it ends only once they are read.
+**Cost.** A thread in each daemon.
+
+**Last words** are written directly, so at first a daemon that failed ended only once they were read: after a SIGBUS its other threads went on. Now an alarm ends it after 2 s.
+`test_a_failing_owner_ends_though_its_log_is_stalled` shows it.

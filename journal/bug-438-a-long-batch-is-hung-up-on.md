@@ -10,4 +10,4 @@
 
 **Test.** `test_one_long_batch_is_not_hung_up_on`.
 
-**Cost.** A client with over 32 calls in flight sends each batch a window at a time. A long batch beside over 30 other calls can still pass 64.
+**Cost.** A client with over 32 calls in flight sends each batch a window at a time. Other ways to pass 64 were [bug 611](bug-611-few-calls-are-hung-up-on.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_long_batch_with_one_tag_waits_for_its_shard`.
 
-**Cost.** A batch with that many writes to a silent shard waits there, and its later keys with it. Three such batches to one shard at once can still be refused.
+**Cost.** A batch with that many writes to a silent shard waits there, and its later keys with it. Three such batches to one shard at once were [bug 651](bug-651-several-batches-with-one-tag.md).

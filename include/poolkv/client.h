@@ -40,6 +40,8 @@ class POOLKV_API Client {
   Result<std::optional<View>> get(Key key, Timeout timeout = kDefaultTimeout);
   // A get that never waits. Empty unless it is a local hit, which says nothing about the key.
   std::optional<View> get_if_local(Key key);
+  // Also empty if it would have to verify more bytes than that.
+  std::optional<View> get_if_local(Key key, size_t most_to_verify);
   Result<> delete_(Key key, Timeout timeout = kDefaultTimeout);
   // Deletes every value of this namespace, pinned ones too, each at some moment of the call.
   Result<> clear(Timeout timeout = kDefaultTimeout);

@@ -14,13 +14,16 @@ namespace {
 
 using namespace nb::literals;
 
+// Some 50 µs of work. A larger value is verified without the GIL, and within the timeout.
+constexpr size_t kMostVerifiedWithGil = size_t{2} << 20;
+
 class PyClient final : public Calls {
  public:
   using Calls::Calls;
 
   // A local hit keeps the GIL: getting it back from a busy thread would take milliseconds.
   nb::object get(nb::handle key, Seconds seconds) override {
-    if (std::optional<View> view = client().get_if_local(to_key(key))) {
+    if (std::optional<View> view = client().get_if_local(to_key(key), kMostVerifiedWithGil)) {
       return ToPython()(*std::move(view));
     }
     return Calls::get(key, seconds);

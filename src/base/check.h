@@ -2,6 +2,10 @@
 
 namespace poolkv {
 
+// For a process that is about to say why it ends: it then ends even if nobody reads that. A
+// signal's handler may call it.
+void limit_last_words();
+
 [[noreturn]] void check_failed(const char* condition, const char* file, int line);
 
 }  // namespace poolkv

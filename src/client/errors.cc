@@ -122,6 +122,9 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
       return refused(
           "the key has a value, but not all of its holders could show a good copy in time; try "
           "again once it is repaired (see `poolkv status`), or replace it with a plain put");
+    case kNoNamespace:
+      return refused("this namespace was removed, and cannot come back: " +
+                     protocol::too_many_namespaces());
     case kOverPinQuota:
       return refused(
           "the value would take its namespace over its pin quota; delete pinned values, or raise "

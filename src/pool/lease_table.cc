@@ -7,8 +7,8 @@
 
 namespace poolkv::pool {
 uint64_t LeaseTable::bytes_for(uint32_t slots) {
-  static_assert(offsetof(Header, takes_write_leases) % alignof(Header) > sizeof(Header::writes_end),
-                "both must lie in old padding");
+  static_assert(sizeof(Header) - offsetof(Header, writes_end) < alignof(Header),
+                "later fields must lie in old padding");
   return sizeof(Header) + (slots + 1) * sizeof(uint64_t);
 }
 
@@ -77,6 +77,10 @@ void LeaseTable::collect_hits(std::vector<SlotId>& slots) {
 
 ReadHistograms& LeaseTable::read_histograms() {
   return header_->reads;
+}
+
+std::atomic<uint16_t>& LeaseTable::covered_mailboxes() {
+  return header_->covered_mailboxes;
 }
 
 bool LeaseTable::decide(Presence outcome) {

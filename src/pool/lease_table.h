@@ -50,6 +50,9 @@ class LeaseTable {
 
   ReadHistograms& read_histograms();
 
+  // How many of the worker's mailboxes the owner has memory for. Zero before release 0.3.
+  std::atomic<uint16_t>& covered_mailboxes();
+
   // A worker arrives before it first uses the pool, and the owner turns away one that hung up
   // without arriving. Only one of the two succeeds.
   bool arrive();
@@ -97,6 +100,7 @@ struct alignas(64) LeaseTable::Header {
   ReadHistograms reads;
   std::atomic<uint32_t> writes_end;  // Every slot that has had a write lease is below it.
   std::atomic<uint8_t> takes_write_leases;
+  std::atomic<uint16_t> covered_mailboxes;
 };
 
 inline void LeaseTable::claim(SlotId slot) {

@@ -88,13 +88,15 @@ enum class WriteOutcome : uint8_t {
   kKeyTaken,      // From a shard: it has left a value in place, whose copies it cannot vouch for.
   kUnverified,    // An `if_absent` put could neither verify the value that is there nor replace it.
   kOverPinQuota,
-  kOutdated,  // From a shard: it or the writer has yet to hear of a change to the namespace.
+  kOutdated,     // From a shard: it or the writer has yet to hear of a change to the namespace.
+  kNoNamespace,  // It was removed, and the fleet has too many to make it again.
 };
 
 constexpr auto later_values(WriteOutcome /*any*/) {
   return std::to_array<LaterValue<WriteOutcome>>(
       {{WriteOutcome::kOverPinQuota, Format::k11, WriteOutcome::kPoolFull},
-       {WriteOutcome::kOutdated, Format::k12, WriteOutcome::kTimedOut}});
+       {WriteOutcome::kOutdated, Format::k12, WriteOutcome::kTimedOut},
+       {WriteOutcome::kNoNamespace, Format::k12, WriteOutcome::kTimedOut}});
 }
 
 }  // namespace poolkv::protocol

@@ -121,6 +121,8 @@ struct UnlessSaved {
   std::vector<Digest> keys;  // One for each size.
   Time search_until;         // Keys that are still in doubt then get their room.
   Duration patience{};       // It is shed if it would stand in line for longer. Zero for never.
+  // What is left of that for a save that has begun, and so is not shed. It still bounds the wait.
+  HintSince<Format::k12, Duration> patience_for_twins;
 
   bool operator==(const UnlessSaved&) const = default;
 };

@@ -49,6 +49,7 @@ Result<> start_logging(const DaemonOptions& options) {
 // a daemon runs, it starts threads only by `try_thread`.
 void exit_at_system_errors() {
   static const std::terminate_handler usual = std::set_terminate([] {
+    limit_last_words();
     try {
       if (const std::exception_ptr thrown = std::current_exception()) {
         std::rethrow_exception(thrown);

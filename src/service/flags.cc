@@ -1,13 +1,16 @@
 #include "service/flags.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <iostream>
 
+#include "base/check.h"
 #include "service/command_line.h"
 #include "service/config_file.h"
+#include "service/log_sink.h"
 
 namespace poolkv::service {
 namespace {
@@ -107,7 +110,11 @@ Result<> assign_all(const std::vector<Flags::Flag>& flags, const CLI::App& app,
 }  // namespace
 
 int complain(const Error& error) {
+  if (has_log_sink()) {
+    limit_last_words();
+  }
   std::cerr << program_invocation_short_name << ": " << error.message << '\n';
+  alarm(0);  // They are said, and the rest of the exit may take its time.
   return error.code == ErrorCode::kInvalidArgument ? kExitUsage : kExitFailure;
 }
 

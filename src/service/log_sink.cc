@@ -6,6 +6,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -21,6 +22,8 @@ constexpr size_t kMostQueuedBytes = kMiB;
 constexpr Duration kWaitBudget = 50ms;
 constexpr Duration kBudgetPeriod = 1s;
 constexpr Duration kLongestFlush = 1s;
+
+std::atomic<bool> is_sink_made = false;
 
 void write_to_stderr(std::string_view text) {
   while (!text.empty()) {
@@ -122,7 +125,12 @@ std::shared_ptr<spdlog::sinks::sink> make_log_sink() {
     set_time_slice(kBriefSlice);
     sink->keep_writing();
   }).detach();
+  is_sink_made = true;
   return sink;
+}
+
+bool has_log_sink() {
+  return is_sink_made;
 }
 
 }  // namespace poolkv::service

@@ -23,7 +23,7 @@ Attachment::Attachment(Handover handover, const Attachment* former,
       pool_id_(handover.pool_id),
       parts_(segments_.size() + 1) {
   channel_.emplace(std::move(handover.socket), handover.format, std::move(handover.mailboxes),
-                   std::move(periodic_tasks));
+                   leases_->covered_mailboxes(), std::move(periodic_tasks));
   for (size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].mapping = std::move(handover.segments[i]);
   }

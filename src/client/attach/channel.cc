@@ -68,18 +68,42 @@ std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
 }
 
 Channel::Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
+                 const std::atomic<uint16_t>& covered,
                  std::shared_ptr<const EventFd> periodic_tasks)
     : socket_(std::move(socket)),
       format_(format),
       mailboxes_(std::move(mailboxes)),
+      covered_(covered),
       periodic_tasks_(std::move(periodic_tasks)) {}
+
+// Nothing announces that the owner has covered more, so one of the waiting threads looks.
+bool Channel::await_mailbox(std::unique_lock<std::mutex>& lock, Duration longest) {
+  static constexpr Duration kInterval = 1ms;
+  const auto can_go_on = [&] {
+    const uint32_t covered = covered_;
+    return closed_ || mailboxes_in_use_ < (covered == 0 ? pool::kMailboxes : covered);
+  };
+  if (can_go_on()) {
+    return true;
+  }
+  const Time until = Clock::now() + longest;
+  for (Duration left = longest; left > 0s && !can_go_on(); left = until - Clock::now()) {
+    if (std::exchange(is_cover_watched_, true)) {
+      mailbox_freed_.wait_for(lock, left);
+    } else {
+      mailbox_freed_.wait_for(lock, std::min(left, kInterval));
+      is_cover_watched_ = false;
+    }
+  }
+  mailbox_freed_.notify_one();  // It may take another, or else the watch.
+  return can_go_on();
+}
 
 std::optional<RequestId> Channel::take_mailbox(Deadline& deadline) {
   std::optional<RequestId> id;
   const auto take = [&](Duration longest) {
     std::unique_lock lock(mutex_);
-    const auto can_go_on = [&] { return closed_ || mailboxes_in_use_ < pool::kMailboxes; };
-    if (!mailbox_freed_.wait_for(lock, longest, can_go_on) || closed_) {
+    if (!await_mailbox(lock, longest) || closed_) {
       return closed_.load();
     }
     if (free_mailboxes_.empty()) {

@@ -58,7 +58,7 @@ class Call {
 class Channel {
  public:
   // Signals `periodic_tasks` whenever it has been left something that no caller will wait for.
-  Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
+  Channel(Fd socket, Format format, pool::Mailboxes mailboxes, const std::atomic<uint16_t>& covered,
           std::shared_ptr<const EventFd> periodic_tasks);
 
   // Fills in the request's id and deadline. If empty, the owner never saw it.
@@ -111,6 +111,7 @@ class Channel {
  private:
   friend class Call;
 
+  bool await_mailbox(std::unique_lock<std::mutex>& lock, Duration longest);
   std::optional<protocol::RequestId> take_mailbox(Deadline& deadline);
   void give_back(uint32_t mailbox);
   void leave_unread(protocol::RequestId id);
@@ -124,6 +125,7 @@ class Channel {
   const Fd socket_;
   const Format format_;
   pool::Mailboxes mailboxes_;
+  const std::atomic<uint16_t>& covered_;  // See LeaseTable::covered_mailboxes.
   LoanInbox loans_;
   const std::shared_ptr<const EventFd> periodic_tasks_;
   std::atomic<bool> answers_soon_ = false;
@@ -134,6 +136,7 @@ class Channel {
   std::condition_variable mailbox_freed_;
   std::condition_variable turn_ended_;
   bool turn_taken_ = false;  // One thread at a time waits for room in the socket.
+  bool is_cover_watched_ = false;
   uint64_t requests_ = 0;
   uint32_t mailboxes_touched_ = 0;
   std::vector<uint32_t> free_mailboxes_;  // Last in, first out, so that few pages are ever used.

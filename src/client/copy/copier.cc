@@ -62,7 +62,7 @@ std::vector<Finding> Copier::read_once(std::span<const size_t> indexes, Ways way
   };
   const ViewTaker taker{.take = take_and_mend,
                         .options = {.wants_arrivals = is_worth_overlapping(indexes),
-                                    .may_overdraw = idle_rounds_ > kMostIdleRounds,
+                                    .overdraft = overdraft_wanted(indexes),
                                     .direct = ways.front()}};
   return look_up(connection_, pick(keys_, indexes), want_, deadline_, taker);
 }
@@ -76,6 +76,17 @@ void Copier::note_delivered(size_t index) const {
   if (was_local_[index] && *results_[index]) {
     count_local_copy();
   }
+}
+
+std::optional<size_t> Copier::overdraft_wanted(std::span<const size_t> indexes) const {
+  if (idle_rounds_ <= kMostIdleRounds) {
+    return std::nullopt;
+  }
+  size_t largest = 0;
+  for (const size_t index : indexes) {
+    largest = std::max(largest, room_in(buffers_[index]));
+  }
+  return largest;
 }
 
 bool Copier::is_worth_overlapping(std::span<const size_t> indexes) const {

@@ -48,6 +48,7 @@ class Copier {
 
   std::vector<Finding> read_in_turn(std::span<const size_t> indexes, Ways ways);
   std::vector<Finding> read_once(std::span<const size_t> indexes, Ways ways);  // In the first.
+  std::optional<size_t> overdraft_wanted(std::span<const size_t> indexes) const;
   bool is_worth_overlapping(std::span<const size_t> indexes) const;
   // Returns the indexes of the values that their loans did not bring.
   std::vector<size_t> take(std::span<Finding> findings, std::span<const size_t> indexes,

@@ -31,7 +31,8 @@ class Inquiry {
  public:
   struct Options {
     bool wants_arrivals = false;
-    bool may_overdraw = false;  // The answer's views may take a second budget, being short-lived.
+    // If set, the answer's views may exceed the budget by about one value of so many bytes.
+    std::optional<size_t> overdraft;
     protocol::Direct direct{};
   };
 

@@ -9,7 +9,7 @@
 namespace poolkv::client {
 namespace {
 
-// Half of the undecided writes to one shard beyond which an owner refuses them.
+// Half of the undecided writes to one shard beyond which an owner may refuse them.
 constexpr size_t kMostWritesToAShard = 2 * protocol::kMaxBatchKeys;
 
 // For slots whose turn has come after the deadline, so it touches neither room nor buffer.

@@ -27,20 +27,19 @@ Duration usual_patience(Connection& connection, Duration timeout) {
   return restores ? timeout / kLineShare : timeout;
 }
 
-// With `search_until`, values that are there already get no room.
-std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
-                                                std::span<const size_t> sizes,
-                                                std::span<const size_t> window, Deadline& deadline,
-                                                std::optional<Time> search_until = {},
-                                                Duration patience = {}) {
+// With `unless_saved`, values that are there already get no room.
+std::optional<std::vector<Room>> reserve_window(
+    Attachment& owner, Keys keys, std::span<const size_t> sizes, std::span<const size_t> window,
+    Deadline& deadline, std::optional<protocol::UnlessSaved> unless_saved = {}) {
   protocol::Reserve request;
   std::vector<Digest> digests;
   for (const size_t index : window) {
     request.sizes.push_back(sizes[index]);
     digests.push_back(owner.digest(keys[index]));
   }
-  if (search_until) {
-    request.unless_saved = protocol::UnlessSaved{digests, *search_until, patience};
+  if (unless_saved) {
+    unless_saved->keys = digests;
+    request.unless_saved = *std::move(unless_saved);
   }
   return ask_for_room(owner, std::move(request), digests, deadline);
 }
@@ -75,6 +74,7 @@ class PutBatch {
 
  private:
   std::vector<size_t> take_window(Attachment& owner, Commits& commits);
+  std::optional<protocol::UnlessSaved> unless_saved() const;
   void put_window(Attachment& owner, Commits& commits);
 
   Connection& connection_;
@@ -83,7 +83,8 @@ class PutBatch {
   std::vector<size_t> sizes_;
   Deadline deadline_;
   std::optional<Time> search_until_;
-  Duration patience_{};            // See UnlessSaved.
+  Duration patience_{};  // See UnlessSaved.
+  std::optional<Time> patience_ends_;
   std::vector<Result<>> results_;  // Of a put that is still waiting: why it has not been made.
   std::deque<size_t> waiting_;
 };
@@ -123,6 +124,7 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
 std::vector<Result<>> PutBatch::save(SaveOptions options) && {
   const Duration usual = usual_patience(connection_, deadline_.left());
   patience_ = std::max<Duration>(options.patience.value_or(usual), 1ns);
+  patience_ends_ = Clock::now() + std::min(patience_, deadline_.left());
   return std::move(*this).run({.if_absent = true}, /*is_chain=*/true);
 }
 
@@ -143,9 +145,18 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
   return window;
 }
 
+std::optional<protocol::UnlessSaved> PutBatch::unless_saved() const {
+  if (!search_until_) {
+    return std::nullopt;
+  }
+  const Duration left =
+      patience_ends_ ? std::max<Duration>(*patience_ends_ - Clock::now(), 1ns) : 0s;
+  return protocol::UnlessSaved{{}, *search_until_, patience_, left};
+}
+
 void PutBatch::put_window(Attachment& owner, Commits& commits) {
   const std::vector<size_t> window = take_window(owner, commits);
-  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_, search_until_, patience_);
+  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_, unless_saved());
   if (!rooms) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;

@@ -35,6 +35,12 @@ class NamespaceTable {
   void bind(WorkerId worker, const protocol::Namespace& space) { workers_[worker] = space; }
   void unbind(WorkerId worker) { workers_.erase(worker); }
 
+  // Whether the worker's namespace has been removed, and no id is free for it to come back under.
+  bool is_crowded_out(WorkerId worker) const {
+    return all_.size() == protocol::kMaxNamespaces && find(bound(worker).name) == nullptr &&
+           std::ranges::none_of(all_, &protocol::Namespace::is_free);
+  }
+
   // Binds the workers of removed namespaces anew. Returns the names that the root must make again.
   std::vector<std::string> follow_removals() {
     std::vector<std::string> missing;

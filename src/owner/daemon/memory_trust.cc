@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/check.h"
 #include "pool/edac.h"
 #include "service/flags.h"
 
@@ -28,6 +29,7 @@ void on_bus_error(int /*signal*/) {
   constexpr std::string_view kComplaint =
       "stopping at a SIGBUS: this host's memory has most likely failed, as the kernel's log will "
       "show; starting again joins with an empty pool in other pages\n";
+  limit_last_words();
   [[maybe_unused]] const ssize_t written =
       write(STDERR_FILENO, kComplaint.data(), kComplaint.size());
   _exit(service::kExitFailure);

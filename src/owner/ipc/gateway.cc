@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/private_path.h"
 #include "net/io/timer.h"
+#include "owner/ipc/reaper.h"
 #include "owner/ipc/unix_listener.h"
 #include "owner/ipc/worker.h"
 #include "pool/handover.h"
@@ -21,6 +22,9 @@ constexpr Duration kSurveyInterval = 500ms;
 // Of requests: a few of the largest. Then the loop turns to the masters' links, since a renewal
 // must not wait for as many requests as there are workers.
 constexpr size_t kBytesPerTurn = 64 * kKiB;
+constexpr uint32_t kMailboxesAhead = 16;
+// Whoever needs a removed worker's share of the memory waits until so long after its removal.
+constexpr Duration kUsualFreeing = 100ms;
 
 class SocketGateway final : public Gateway {
  public:
@@ -42,6 +46,7 @@ class SocketGateway final : public Gateway {
   bool is_full() const;
   Result<> attach(Fd& socket);
   bool cover(uint32_t mailbox, Worker& worker);
+  void cover_ahead(uint32_t mailbox, Worker& worker);
   void on_readable(Worker& worker);
   void take_next_turn();
   void read_request(Worker& worker);
@@ -64,6 +69,7 @@ class SocketGateway final : public Gateway {
   protocol::Settings settings_;
 
   std::optional<WorkerMemory> memory_;
+  Reaper reaper_;
   std::optional<net::Timer> surveys_;
   Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
   size_t bytes_in_turn_ = 0;
@@ -209,6 +215,14 @@ bool SocketGateway::cover(uint32_t mailbox, Worker& worker) {
   return memory_->cover(mailbox, worker.mailboxes_charged);
 }
 
+// A client names no mailbox that it has not seen covered, unless it is of a release before 0.3.
+void SocketGateway::cover_ahead(uint32_t mailbox, Worker& worker) {
+  const uint32_t last = std::min(mailbox + kMailboxesAhead, pool::kMailboxes - 1);
+  if (last >= worker.mailboxes_charged && memory_->cover(last, worker.mailboxes_charged)) {
+    worker.leases->covered_mailboxes() = worker.mailboxes_charged;
+  }
+}
+
 // One request for each turn of the loop, so that no worker can starve the others.
 void SocketGateway::read_request(Worker& worker) {
   const std::optional<ByteSpan> message = listener_->receive(worker.socket, buffer_);
@@ -236,6 +250,9 @@ void SocketGateway::read_request(Worker& worker) {
         worker.peer.pid);
     hang_up(worker);
     return;
+  }
+  if (mailbox) {
+    cover_ahead(*mailbox, worker);
   }
   events_->on_request(worker.id, *request);
 }
@@ -295,11 +312,10 @@ void SocketGateway::remove(Worker& worker) {
   pool_->remove_worker(id);
   report_gone(worker);
   events_->on_worker_removed(id);
-  memory_->remove_worker(worker.mailboxes_charged);
-  worker.is_removed = true;
   std::unique_lock lock(mutex_);
-  const auto last_reference = workers_.extract(id);
-  lock.unlock();  // Unmapping takes a while.
+  std::shared_ptr<Worker> removed = std::move(workers_.extract(id).mapped());
+  lock.unlock();
+  reaper_.add(std::move(removed));
 }
 
 // A worker can depart long after it has hung up, and that wakes nobody. Until the next survey, its
@@ -310,6 +326,7 @@ void SocketGateway::remove_those_departed() {
       remove(worker);
     }
   }
+  reaper_.collect(*memory_, kUsualFreeing);
 }
 
 void SocketGateway::survey() {
@@ -319,6 +336,7 @@ void SocketGateway::survey() {
     replace_listener();
   }
   loop_->rewatch(listener_->socket().get(), EPOLLIN);
+  reaper_.collect(*memory_, 0s);
   WorkerFacts facts;
   const Time now = Clock::now();
   for (auto next = workers_.begin(); next != workers_.end();) {

@@ -25,16 +25,6 @@ size_t batch_size(const protocol::WorkerRequest& request) {
   return std::visit(size, request);
 }
 
-// The pages would stay on the owner's account for as long as the worker kept their files. No reply
-// can be on its way to them now.
-void destroy(Worker* worker) {
-  if (worker->is_removed) {
-    worker->leases->free_memory();
-    worker->mailboxes.free_memory();
-  }
-  delete worker;
-}
-
 }  // namespace
 
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
@@ -47,11 +37,10 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   if (!leases || !mailboxes) {
     return leases ? mailboxes.error() : leases.error();
   }
-  std::shared_ptr<Worker> worker(
-      new Worker{id, std::move(peer),
-                 std::make_shared<LeaseTable>(std::move(leases->mapping), slots),
-                 Mailboxes(std::move(mailboxes->mapping))},
-      destroy);
+  std::shared_ptr<Worker> worker(new Worker{
+      id, std::move(peer), std::make_shared<LeaseTable>(std::move(leases->mapping), slots),
+      Mailboxes(std::move(mailboxes->mapping))});
+  worker->leases->covered_mailboxes() = worker->mailboxes_charged;
   pool.add_worker(id, worker->leases);
   if (const Result<> added = events.on_worker_added(id, worker->peer, leases->file); !added) {
     pool.remove_worker(id);

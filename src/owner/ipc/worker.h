@@ -29,7 +29,6 @@ struct Worker {
   Quarantine quarantine;
   uint32_t mailboxes_charged = pool::kFirstMailboxes;
   bool is_gone = false;  // The core has been told.
-  bool is_removed = false;
 };
 
 // Makes the worker's own shared memory, adds it to the pool, and hands everything over. A client

@@ -1,12 +1,15 @@
 """A client keeps to its room, its calls in flight and its time."""
 
 import select
-from contextlib import ExitStack
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
 
 import poolkv
 from harness import KIB, MIB, PATIENCE, Node, metric, put_eventually, wait_until
+from known_bugs import known_bug, promise
 
 
 def restart_with_its_pool(owner: Node) -> None:
@@ -65,6 +68,38 @@ def test_one_long_batch_is_not_hung_up_on(start_cluster):
     assert store.contains_many(["open"], timeout=PATIENCE) == [True]
 
 
+@pytest.mark.parametrize("threads", [1, 200])
+def test_calls_beyond_the_owners_memory_are_not_hung_up_on(start_cluster, threads):
+    """A call that has timed out keeps its mailbox until the owner answers."""
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=1024)
+    store, *_idle = (cluster.connect(0) for _ in range(130))
+    slot = store.reserve("open", 100, timeout=PATIENCE)
+
+    def get(number: int) -> None:
+        with suppress(poolkv.Retry):
+            store.get(f"absent {number}", timeout=0.005 * threads)
+
+    with cluster.owners[0].paused(), ThreadPoolExecutor(threads) as pool:
+        list(pool.map(get, range(200)))
+    assert store.get("absent", timeout=PATIENCE) is None
+    slot.commit(timeout=PATIENCE)
+
+
+@pytest.mark.hogs_cores
+def test_several_batches_with_one_tag_are_not_refused(start_cluster):
+    cluster = start_cluster(masters=3, owners=1, replicas=1, pool_mib=512)
+    stores = [cluster.connect(0) for _ in range(4)]
+    put_eventually(stores[0], stores[0].tagged_keys(["first"], ["one tag"])[0], b"")
+
+    def errors_of(client: int) -> set[str]:
+        names = [f"{client}/{number}" for number in range(2048)]
+        keys = stores[client].tagged_keys(names, ["one tag"] * len(names))
+        return set(map(str, filter(None, stores[client].put_many(keys, keys, timeout=PATIENCE))))
+
+    with ThreadPoolExecutor(len(stores)) as pool:
+        assert list(pool.map(errors_of, range(len(stores)))) == [set()] * len(stores)
+
+
 @pytest.mark.hogs_cores
 def test_a_long_batch_with_one_tag_waits_for_its_shard(start_cluster):
     store = start_cluster(masters=3, owners=1, replicas=1, pool_mib=512).connect(0)
@@ -89,7 +124,27 @@ def test_queued_gets_that_are_long_overdue_verify_nothing(start_cluster, size):
         [call.result() for call in calls]
 
 
-def test_a_save_waits_for_no_twin_beyond_its_patience(start_cluster):
+def test_a_get_verifies_no_large_hit_after_its_timeout(start_cluster):
+    flags = ["--owner-flags=--trust-memory no"]
+    store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=256, flags=flags).connect(0)
+    put_eventually(store, "large", bytes(64 * MIB))
+    store.get("large", timeout=PATIENCE).release()
+    with pytest.raises(poolkv.Retry):
+        store.get("large", timeout=0)
+
+
+@known_bug("K34")
+def test_a_long_batch_keeps_a_short_timeout(start_cluster):
+    store = start_cluster(masters=1, owners=1, replicas=1).connect(0)
+    keys = [b"%d" % number for number in range(1_000_000)]
+    before = time.thread_time()  # Only its own work counts, and no wait for a core.
+    store.get_many(keys, timeout=0.01)
+    with promise():
+        assert time.thread_time() - before < 0.02
+
+
+@pytest.mark.parametrize("ahead", [0, 20], ids=["in its first window", "in a later one"])
+def test_a_save_waits_for_no_twin_beyond_its_patience(start_cluster, ahead):
     """The twin is a save of a pin whose holders are paused, which awaits a repair."""
     cluster = start_cluster(masters=1, owners=4)
     stores = cluster.connect_to_all()
@@ -110,6 +165,7 @@ def test_a_save_waits_for_no_twin_beyond_its_patience(start_cluster):
         others_queue.save(["prompt"], [block], timeout=10 * PATIENCE)
         wait_until(lambda: metric(owner, "puts_begun_total") > puts, "the twin is under way")
         queue = stack.enter_context(store.queue())
-        queue.save(["prompt", "new"], [block] * 2, timeout=10 * PATIENCE, patience=1)
+        keys = [*map(str, range(ahead)), "prompt", "new"]
+        queue.save(keys, [block] * len(keys), timeout=10 * PATIENCE, patience=1)
         wait_until(lambda: store.where("new"), "the new block is saved")
         assert not others_queue.drain()

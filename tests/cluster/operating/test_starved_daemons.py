@@ -4,6 +4,7 @@ import http.client
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import urllib.error
 from contextlib import ExitStack, suppress
@@ -69,14 +70,29 @@ def test_a_daemon_that_lacks_threads_at_its_start_says_so(as_user, tmp_path):
     assert (done.returncode, "raise the limit on tasks" in done.stderr) == (1, True)
 
 
-def test_daemons_serve_while_their_log_is_stalled(start_cluster):
-    cluster = start_cluster(masters=1, owners=1, replicas=1, flags=("--shards=4",))
-    (master,), (owner,) = cluster.masters, cluster.owners
+def full_pipe() -> tuple[int, int]:
     reader, writer = os.pipe2(os.O_NONBLOCK)
     with suppress(BlockingIOError):
         while True:
             os.write(writer, b"\n" * 4096)
     os.set_blocking(writer, True)
+    return reader, writer
+
+
+def test_a_failing_owner_ends_though_its_log_is_stalled(start_cluster):
+    (owner,) = start_cluster(masters=1, owners=1, replicas=1, flags=("--shards=4",)).owners
+    owner.kill()
+    reader, writer = full_pipe()
+    with open(reader, "rb"), open(writer, "wb"), running(*owner.argv, stderr=writer) as process:
+        wait_until(owner.is_ready, "it serves")
+        process.send_signal(signal.SIGBUS)
+        assert process.wait(PATIENCE) != 0
+
+
+def test_daemons_serve_while_their_log_is_stalled(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, flags=("--shards=4",))
+    (master,), (owner,) = cluster.masters, cluster.owners
+    reader, writer = full_pipe()
     with ExitStack() as stack:
         log = stack.enter_context(open(reader, "rb"))
         stack.callback(os.close, writer)

@@ -138,27 +138,36 @@ PUNCH_HOLES = """
     from raw_worker import RawWorker
 
     worker, libc, long = RawWorker(sys.argv[1]), ctypes.CDLL(None), ctypes.c_long
-    size, start = long(os.fstat(worker.mailboxes).st_size), long(0)
+    file = getattr(worker, sys.argv[2])
+    size, start = long(os.fstat(file).st_size), long(0)
     for _ in range(30_000):  # A punch visits every mapping of the file, under the file's lock.
-        libc.mmap(start, size, 1, 1, worker.mailboxes, start)
+        libc.mmap(start, size, 1, 1, file, start)
+    if file == worker.leases:
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
     may_begin = threading.Event()
 
     def punch():
         may_begin.wait()
+        if file == worker.leases:  # It then waits for a core in the midst of each punch.
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         while True:
-            libc.fallocate(worker.mailboxes, 3, start, size)
+            libc.fallocate(file, 3, start, size)
 
     for _ in range(500):
         threading.Thread(target=punch).start()
     may_begin.set()
     time.sleep(0.5)
-    worker.socket.close()
-    print("left")
+    if file == worker.mailboxes:
+        worker.socket.close()
+    print("begun")
+    while file == worker.leases:
+        pass
 """
 
 
-@known_bug(150, by_a_race=True)
-def test_a_worker_that_punches_holes_in_its_mailboxes_does_not_block_its_owner(start_cluster):
+@pytest.mark.hogs_cores
+@pytest.mark.parametrize("file", ["mailboxes", pytest.param("leases", marks=known_bug(150))])
+def test_a_worker_that_punches_holes_does_not_block_its_owner(start_cluster, file):
     cluster = start_cluster(masters=1, owners=2, pool_mib=16)
     store = cluster.connect(0)
     put_eventually(store, "key", b"value")
@@ -170,10 +179,10 @@ def test_a_worker_that_punches_holes_in_its_mailboxes_does_not_block_its_owner(s
             return False
 
     command = [sys.executable, "-u", "-c", textwrap.dedent(PUNCH_HOLES), cluster.owners[0].socket]
-    with running(*command, cwd=ROOT / "tests", stdout=subprocess.PIPE) as hostile:
-        assert hostile.stdout.readline() == "left\n"
+    with running(*command, file, cwd=ROOT / "tests", stdout=subprocess.PIPE) as hostile:
+        assert hostile.stdout.readline() == "begun\n"
         with promise():
-            for _ in range(20):
+            for _ in range(20 if file == "mailboxes" else 600):
                 assert is_answered()
                 time.sleep(0.1)
 

@@ -2,8 +2,11 @@
 
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from harness import PATIENCE, Cluster, read
+import poolkv
+from harness import PATIENCE, Cluster, read, wait_until
 
 # An owner takes seconds to walk over so many.
 KEYS = [f"key {number}" for number in range(20_000)]
@@ -41,3 +44,29 @@ def test_a_put_just_after_a_removal_is_saved(start_cluster: Callable[..., Cluste
             assert not any(store.put_many(["key"], [b"%d" % number], timeout=PATIENCE))
             assert read(store, "key") == b"%d" % number
         cluster.tool("namespace", "remove", "model")
+
+
+def test_a_put_says_why_its_namespace_cannot_come_back(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(masters=1, owners=2, replicas=1, flags=("--shards", 4))
+    store = cluster.connect(0, "model")
+
+    def is_made(name: object) -> bool:
+        with suppress(poolkv.InvalidArgument):
+            poolkv.connect(cluster.owners[1].socket, PATIENCE, namespace=str(name)).close()
+            return True
+        return False
+
+    def says_why() -> bool:
+        (error,) = store.put_many(["key"], [b"value"])
+        assert error is not None
+        return isinstance(error, poolkv.Refused) and "1024 namespaces" in str(error)
+
+    with ThreadPoolExecutor(32) as pool:
+        assert all(pool.map(is_made, range(1022)))
+        with cluster.owners[0].paused():
+            removal = pool.submit(cluster.tool, "namespace", "remove", "model")
+            wait_until(lambda: is_made("another"), "another name has its place")
+        removal.result()
+    wait_until(says_why, "a put says why")

@@ -11,7 +11,7 @@ import pytest
 
 from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until, worker
 from hosts import masters_at
-from known_bugs import known_bug, promise, throughout
+from known_bugs import known_bug, promise
 
 POOL_MIB = 64
 BLOCK = 256 * KIB
@@ -138,10 +138,11 @@ COPIES_BESIDE_VIEWS = """
     import os, poolkv, signal, sys, threading, time
 
     def copy():
-        buffers = [bytearray(1 << 20) for _ in range(30)]
+        buffers = [bytearray((30 << 20) // count) for _ in range(count)]
         while True:
-            store.get_many_into([f"copied {number}" for number in range(30)], buffers)
+            store.get_many_into([f"copied {number}" for number in range(count)], buffers)
 
+    count = int(sys.argv[2])
     store = poolkv.connect(sys.argv[1], timeout=60)
     views = [store.get(f"viewed {number}", timeout=60) for number in range(32)]
     threading.Thread(target=copy).start()
@@ -151,17 +152,20 @@ COPIES_BESIDE_VIEWS = """
 """
 
 
-@known_bug(130, by_a_race=True)
-def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(start_cluster):
+@pytest.mark.parametrize("values", [30, pytest.param(1, marks=known_bug(130))])
+def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
+    start_cluster, values
+):
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=96)
     store = cluster.connect(0)
     viewed, copied, half = (
         [f"{name} {number}" for number in range(count)]
-        for name, count in [("viewed", 32), ("copied", 30), ("other", 48)]
+        for name, count in [("viewed", 32), ("copied", values), ("other", 48)]
     )
 
     def errors_of_pinning(keys):
-        errors = store.put_many(keys, [bytes(MIB)] * len(keys), pin=True, timeout=PATIENCE)
+        blocks = [bytes(30 * MIB // values if key in copied else MIB) for key in keys]
+        errors = store.put_many(keys, blocks, pin=True, timeout=PATIENCE)
         return [str(error) for error in errors if error]
 
     def delete(keys):
@@ -178,5 +182,7 @@ def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(st
         return True
 
     wait_until(lambda: not errors_of_pinning(viewed + copied), "all are saved")
-    with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket) as copier, promise():
-        throughout(has_room_while_the_copier_stands_still)
+    with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket, str(values)) as copier, promise():
+        # One stop in several falls into a copy.
+        for _ in range(40 if values > 1 else 1000):
+            assert has_room_while_the_copier_stands_still()

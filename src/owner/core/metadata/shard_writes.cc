@@ -9,7 +9,8 @@ namespace {
 
 // For each shard. The window bounds the master's queues, and the backlog this owner's.
 constexpr size_t kWindow = 64;
-constexpr size_t kBacklog = 4096;
+constexpr size_t kBacklog = 32768;  // A long batch adds up to 2,048 at once.
+constexpr size_t kBacklogInAnOutage = 4096;
 constexpr Duration kLongestQueueing = 1s;  // Behind a full window; an outage does not count.
 
 }  // namespace
@@ -53,7 +54,8 @@ bool ShardWrites::is_overloaded(const Digest& key) {
       state_.now -
               std::max(shard.serving_since, shard.undecided.at(*shard.queued.begin()).submitted) >
           kLongestQueueing;
-  return is_falling_behind || is_shed(id) || shard.undecided.size() >= kBacklog;
+  const size_t backlog = is_failing_over(key) ? kBacklogInAnOutage : kBacklog;
+  return is_falling_behind || is_shed(id) || shard.undecided.size() >= backlog;
 }
 
 bool ShardWrites::is_failing_over(const Digest& key) const {

@@ -212,6 +212,10 @@ void Puts::bind_again(WriteId id) {
       give_up(put, WriteOutcome::kTimedOut);  // Only its worker's binding tells the namespace.
       return;
     }
+    if (context_.namespaces.is_crowded_out(put.deadline.worker)) {
+      give_up(put, WriteOutcome::kNoNamespace);
+      return;
+    }
     const protocol::Namespace& space = context_.namespaces.bound(put.deadline.worker);
     put.commit.space = space.id;
     put.commit.removals = space.removals;

@@ -19,8 +19,9 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
   const auto request = std::make_shared<Request>(Request{worker, message, {message.id}});
   const Duration patience = message.unless_saved->patience;
-  if (patience > 0s && message.deadline > context_.now) {
-    request->patience_ends = context_.now + std::min(patience, message.deadline - context_.now);
+  const Duration for_twins = std::max(patience, *message.unless_saved->patience_for_twins);
+  if (for_twins > 0s && message.deadline > context_.now) {
+    request->patience_ends = context_.now + std::min(for_twins, message.deadline - context_.now);
   }
   if (patience > 0s && credits_.of(worker).would_wait_beyond(patience, worker, message.sizes)) {
     refuse(*request);
