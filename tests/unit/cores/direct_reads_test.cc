@@ -127,6 +127,14 @@ TEST_F(DirectReads, ALoanEndsWithinTheTransfersLease) {
   EXPECT_FALSE(is_in_force(loan, loan.asked + Rig::kTransferLease, rig_.fences(kReader)));
 }
 
+TEST_F(DirectReads, ALoanLeavesAFarLinkTimeToOpenItsWindow) {
+  rig_.make_spare_links_like({.round_trip = 400ms, .lease = 10s});
+  ASSERT_EQ(read(remote_key(64 * kKiB)), Status::kLent);
+  const protocol::Loan loan = rig_.loans().back();
+
+  EXPECT_GT(loan.until - loan.asked, 3 * 400ms);  // For 14, 28 and 22 KiB.
+}
+
 TEST_F(DirectReads, AFenceEndsALoan) {
   ASSERT_EQ(read(remote_key()), Status::kLent);
   const protocol::Loan loan = rig_.loans().back();

@@ -183,7 +183,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     while (spares.size() < count && lent_links.size() < rig.spare_links_) {
       last_loan = successor(last_loan);
       lent_links[last_loan] = {};
-      spares.push_back({.link = {.loan = last_loan}, .lease = kTransferLease});
+      spares.emplace_back(rig.spare_link_).link.loan = last_loan;
     }
     return spares;
   }

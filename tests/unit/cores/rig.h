@@ -78,6 +78,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   const transfer::Route& last_direct_ask() const { return last_direct_ask_; }
   size_t links_lent(size_t host) const;
   size_t pieces_kept_for_workers() const;
+  void make_spare_links_like(transfer::SpareLink link) { spare_link_ = std::move(link); }
   void set_spare_links(size_t count) { spare_links_ = count; }  // Of each owner.
   uint64_t fences(size_t host) const;                           // As its workers see them.
   Duration save_wait(size_t host) const;                        // Likewise.
@@ -164,6 +165,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::vector<protocol::Loan> loans_;
   transfer::Route last_direct_ask_;
   size_t spare_links_ = SIZE_MAX;
+  transfer::SpareLink spare_link_{.lease = kTransferLease};
   std::optional<transfer::PullResult> next_failure_;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;

@@ -1,5 +1,7 @@
 #include "owner/core/read/lender.h"
 
+#include <bit>
+
 #include "base/sabotage.h"
 #include "owner/core/read/attempts.h"
 
@@ -21,14 +23,23 @@ Duration patience_for(const PlannedLink& link, size_t attempt) {
          static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk;
 }
 
+// A new link's window begins at ten segments, and doubles with each round trip.
+Duration slow_start_of(const PlannedLink& link) {
+  constexpr uint64_t kFirstWindow = 14 * kKiB;
+  return static_cast<int64_t>(std::bit_width(link.bytes / kFirstWindow)) * link.spare.round_trip;
+}
+
 // For so long a stopped worker keeps blocks in place on other hosts. A read that is slower than
-// this, 10 MB/s on all its links together, keeps what it has, and asks again.
+// this, 10 MB/s on all its links together once they have started, keeps what it has, and asks
+// again.
 Duration loan_time(std::span<const PlannedLink> links) {
   Duration time = 500ms;
+  Duration start{};
   for (const PlannedLink& link : links) {
     time += static_cast<int64_t>(link.bytes) * 100ns;
+    start = std::max(start, slow_start_of(link));
   }
-  return time;
+  return time + start;
 }
 
 }  // namespace
