@@ -6,3 +6,5 @@ shard's `Cleared` comes. Now each index entry has its id, and a hit is judged by
 
 **Cost:** 0.2's clients cannot read that id, so in any named namespace they ask their owner during any clear's walk.
 **Tests:** `test_removed_namespaces.py`, and rule 16 of `clear.pml`.
+Without `judge-hits-by-entry`, the simulator's `--clears` fails within some 20 seeds, and the fault harness's `removals`
+found 63 of its 64 keys stale. That needs a Python client built with `POOLKV_SABOTAGE`, so it was run by hand.

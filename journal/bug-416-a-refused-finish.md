@@ -6,3 +6,5 @@ uncommitted refusal of an order that was sent twice is `OutcomeUnknown`.
 
 **Cost:** `finish` takes one more commit and one more sending, and waits for a node that fails in between.
 **Tests:** `test_from_release_0_2.py` and `order_test.cc`.
+Without `decide-before-rising`, the simulator's `--upgrade` fails within some 12 seeds, now that it strands the leader that
+gets the order. The fault harness's `upgrade` failed too, in a run by hand.

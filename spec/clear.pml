@@ -53,6 +53,10 @@ bool has_copy = true, knows_clear, suspended;
 byte entry = 1; /* the epoch of the published entry, or zero */
 bool has_heir;
 
+/* The root. If the clear is a removal, the name may come back under the other id, and the owner may
+ * hear of that before the shard has. The copy stays under the first id, with the same digest. */
+bit id_of_name;
+
 byte told = FIRST;
 
 #define CLEAR_IS_AWAITED (clear_tombstone && (owes_clear || (in_doubt && RULE(9))))
@@ -189,16 +193,20 @@ end:
   od
 }
 
-#define SEES_SUSPENSION (suspended && (RULE(16) || !has_other_id))
+active proctype Root() {
+  id_of_name = 1
+}
+
+#define ID_OF_ENTRY 0
+#define IS_SUSPENDED(id) (suspended && id == ID_OF_ENTRY)
+#define SEES_SUSPENSION IS_SUSPENDED((RULE(16) -> ID_OF_ENTRY : own_id))
 
 /* A local hit, one access at a time. */
 active proctype Worker() {
   byte floor, seen;
-  bool good, has_other_id;
-  if
-  :: has_other_id = true
-  :: skip
-  fi;
+  bool good;
+  bit own_id;
+  own_id = id_of_name; /* It connects. */
   floor = told;
   seen = entry;
   good = seen != 0 && (RULE(14) || !SEES_SUSPENSION);

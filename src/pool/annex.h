@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/format.h"
+#include "base/sabotage.h"
 #include "pool/shared_index_writer.h"
 #include "protocol/namespaces.h"
 
@@ -40,6 +41,9 @@ struct Annex {
   // An owner of release 0.2 does not say which id an entry has.
   bool may_be_cleared(std::optional<protocol::NamespaceId> of_entry,
                       protocol::NamespaceId of_worker) const {
+    if (!enforced(Safeguard::kJudgeHitsByEntry)) {
+      of_entry = of_worker;
+    }
     return hits_suspended[raw(of_worker)] &&
            (!of_entry || (cleared_ids.at(raw(*of_entry) / 64) >> raw(*of_entry) % 64 & 1) != 0);
   }

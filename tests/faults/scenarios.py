@@ -28,6 +28,7 @@ from faults.record.workloads import (
     RESTORED_BLOCKS,
     RESTORED_KEYS,
 )
+from faults.removals import remove_and_come_back
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
 TOLERATED = [
@@ -224,6 +225,12 @@ def clears(rig: Rig, seconds: float) -> None:
             with rig.inject(fault):
                 rig.pause(1.2, 2)  # Beyond a serving lease.
             rig.await_recovery()
+
+
+def removals(rig: Rig, seconds: float) -> None:
+    for _ in rounds(rig, seconds):
+        remove_and_come_back(rig)
+        rig.await_recovery()
 
 
 def membership(rig: Rig, seconds: float):
@@ -650,6 +657,7 @@ SCENARIOS = {
     "kept-pools": Scenario(keep_pools, KEPT, KEPT_CREWS),
     "kept-storm": Scenario(kept_storm, KEPT, KEPT_CREWS),
     "clears": Scenario(clears, KEPT, TENANT_CREWS, has_tenants=True),
+    "removals": Scenario(removals, Shape(owners=3, pool="256MiB"), TENANT_CREWS, has_tenants=True),
     "clear-storm": Scenario(kept_storm, KEPT, (*TENANT_CREWS, Crew(threads=1)), has_tenants=True),
     "disk-restarts": Scenario(on_stocked_disks(*tier.RESTARTS), DISKS, SHELVERS),
     "ailing-disks": Scenario(on_stocked_disks(*tier.AILMENTS, *tier.DAMAGES), DISKS, SHELVERS),

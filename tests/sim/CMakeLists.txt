@@ -35,6 +35,7 @@ if(POOLKV_SABOTAGE)
     await-every-voter await-owners leave-on-current-records verify-before-leaving
     empty-lanes-first leave-tombstones-to-writer keep-order-in-lanes
     end-loans fence-loans lend-within-lease judge-hints compare-holdings)
+  sim_catches("--backups --seeds 2000" salt-term-spans)
   sim_catches("--backups --seeds 500"
     witness-commits owners-witness masters-witness suspect-disks outbid-backups
     await-seen-entries keep-applied keep-witness-record)
@@ -43,7 +44,8 @@ if(POOLKV_SABOTAGE)
     outlast-old-index keep-old-reservations)
   sim_catches("--clears --seeds 5000"
     fresh-clear await-every-shard await-clears withhold-cleared
-    leave-cleared-to-writer sweep-only-settled tell-clears-again)
+    leave-cleared-to-writer sweep-only-settled tell-clears-again judge-hits-by-entry)
+  sim_catches("--upgrade --seeds 2000" decide-before-rising)
   sim_catches("--disks --seeds 5000"
     check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
     hold-busy-pages drop-only-written evict-disk-by-commit scrub-disk

@@ -31,7 +31,18 @@ const World& Simulation::run_with_backups() {
 }
 
 void Simulation::go_on_and_back() {
-  const Disks backups = copy_disks(world_.chance(0.5));
+  // Then the next leaders of both histories begin by settling the same tombstone.
+  const bool is_amid_a_delete = world_.chance(0.3);
+  if (Worker& worker = workers_.front(); is_amid_a_delete) {
+    worker.put({keys_.hot.front()}, /*pin=*/false, /*if_absent=*/false, kCalmTimeout);
+    await_idle(worker);
+    worker.erase({keys_.hot.front()}, kCalmTimeout);
+    await_success(worker, "a delete");
+  }
+  const Disks backups = copy_disks(is_amid_a_delete || world_.chance(0.5));
+  if (is_amid_a_delete) {
+    world_.run_for(3s);
+  }
   const bool grows = world_.chance(0.5);
   if (grows) {
     grow_to(2 * backups.size() + 1);

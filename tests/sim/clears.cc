@@ -1,5 +1,5 @@
 // Workers that write to two namespaces and clear them, and what the oracle makes of that.
-#include "sim/worker.h"
+#include "sim/simulation.h"
 
 namespace poolkv::sim {
 
@@ -18,11 +18,65 @@ void Worker::in_namespace(NamespaceId id, Duration timeout, const Action& then) 
   call(request, [=, this](const protocol::WorkerReply& reply) {
     if (const auto& done = std::get<NamespaceDone>(reply);
         done.outcome == NamespaceOutcome::kDone) {
-      world_.require(done.space == id, "a namespace has another's id");
+      world_.require(done.space == cluster_.id_of(id), "a namespace has another's id");
       namespace_ = id;
       then();
     }
   });
+}
+
+void Worker::connect_as_tenant(Duration timeout) {
+  const protocol::OpenNamespace request{{}, owner_.clock() + timeout, "tenant"};
+  call(request, [this](const protocol::WorkerReply& reply) {
+    const auto& done = std::get<NamespaceDone>(reply);
+    succeeded_ = done.outcome == NamespaceOutcome::kDone;
+    cluster_.tenants_id = done.space;
+    namespace_ = NamespaceId{1};
+  });
+}
+
+// Another name takes the tenant's id, so it comes back under a new one. An owner that hears the
+// shards late has such a client by then, and stands still before it has walked over its copies.
+void Simulation::remove_the_tenant() {
+  const NamespaceId first_id = cluster_.tenants_id;
+  const Digest& key = *std::ranges::find(keys_.cold, first_id, &Oracle::namespace_of);
+  OwnerProcess& late = owners_.front();
+  Worker& reader = workers_.front();
+  work_for(200ms);  // So that every worker attaches.
+  reader.put({key}, /*pin=*/false, /*if_absent=*/false, kCalmTimeout);
+  await_idle(reader);
+
+  world_.log("the tenant is removed, and " + late.name() + " hears only the root's leader");
+  for (const MasterProcess* master : members()) {
+    if (master->is_running() && !master->status().leads_root) {
+      network_.cut(*master, late);
+    }
+  }
+  oracle_.begin_clear(first_id);
+  operator_.order(protocol::Action::kRemoveNamespace, "tenant");
+  world_.run_for(10ms);
+  operator_.order(protocol::Action::kSetQuotas, "squatter");
+  world_.run_for(world_.between(0ms, 400ms));
+  reader.connect_as_tenant(kCalmTimeout);
+  world_.run_for(20ms);
+  network_.heal();
+  await_success(reader, "a connection");
+
+  if (world_.run_until([&] { return late.pool()->may_be_cleared(key, first_id); }, 1s)) {
+    world_.run_for(world_.between(0us, 200us));
+    late.pause();
+    workers_.back().read({key}, protocol::ReadMode{}, kCalmTimeout);
+    await_idle(workers_.back());
+    reader.read({key}, protocol::ReadMode{}, kCalmTimeout);
+    late.resume();
+    await_idle(reader);
+  }
+  world_.run_for(2s);  // Until every owner has heard.
+  await([this] { return what_is_unhealed(); });
+  for (Worker& worker : workers_) {
+    worker.connect_as_tenant(kCalmTimeout);
+    await_success(worker, "a connection");
+  }
 }
 
 void Worker::clear(Duration timeout) {

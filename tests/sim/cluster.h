@@ -28,9 +28,14 @@ struct Cluster {
   bool has_tenant = false;   // Then half of the keys are in a named namespace, and workers clear.
   uint64_t last_id = 0;      // Of links, workers and transfers.
   Lineages lineages;
+  protocol::NamespaceId tenants_id{1};  // It changes if the name is removed and comes back.
 
   protocol::NamespaceId namespace_of(const Digest& key) const {
     return has_tenant ? Oracle::namespace_of(key) : protocol::kDefaultNamespace;
+  }
+
+  protocol::NamespaceId id_of(protocol::NamespaceId first_id) const {
+    return first_id == protocol::kDefaultNamespace ? first_id : tenants_id;
   }
 
   std::vector<MasterProcess*> master_hosts() const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "pool/annex.h"
 #include "pool/shared_index_writer.h"
 
 namespace poolkv::sim {
@@ -48,9 +49,9 @@ class MemoryPool : public pool::SharedIndexWriter {
     std::erase_if(kept_->leases, [&](const auto& lease) { return lease.second == worker; });
   }
   bool is_empty() const { return index_.empty(); }
-  bool may_be_cleared(const Digest& key) const {
+  bool may_be_cleared(const Digest& key, protocol::NamespaceId of_worker) const {
     const auto entry = index_.find(key);
-    return entry != index_.end() && cleared_[raw(entry->second.space.value())];
+    return entry != index_.end() && annex_->may_be_cleared(entry->second.space, of_worker);
   }
   uint64_t fences() const { return fences_; }
 
@@ -66,7 +67,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   void show_own_save_wait(protocol::NamespaceId /*id*/, std::optional<Duration> /*wait*/) override {
   }
   void show_save_wait(Duration /*wait*/) override {}
-  void show_cleared(const pool::ClearedIds& ids) override { cleared_ = ids; }
+  void show_cleared(const pool::ClearedIds& ids) override { annex_->show_cleared(ids); }
   bool is_leased(SlotId slot) const override {
     const auto lease = kept_->leases.lower_bound({slot, WorkerId{}});
     return lease != kept_->leases.end() && lease->first == slot;
@@ -91,7 +92,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   std::map<GroupId, std::pair<Epoch, Time>> serving_;
   std::vector<SlotId> hits_;
   uint64_t fences_ = 0;
-  pool::ClearedIds cleared_;
+  std::shared_ptr<pool::Annex> annex_ = std::make_shared<pool::Annex>();
 };
 
 }  // namespace poolkv::sim

@@ -23,6 +23,7 @@ class Nemesis {
   void cut_off_from_owners(const MasterProcess& master);
   // From all other processes, both ways.
   void isolate(const std::vector<Process*>& side);
+  void strand_roots_leader();  // upgrade.cc
 
  private:
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;

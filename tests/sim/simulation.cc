@@ -105,6 +105,9 @@ const World& Simulation::run() {
     return missing.empty() ? what_is_unhealed() : missing;
   });
   end_late_drains();
+  if (cluster_.has_tenant && world_.chance(0.5)) {
+    remove_the_tenant();
+  }
   if (cluster_.zones > 0 && settings_.replicas > 1) {
     lose_a_zone();
   }

@@ -107,6 +107,9 @@ class Simulation {
   void flood_for(Duration span, const std::set<Digest>& spared);
   uint64_t pinned_bytes() const;
 
+  // clears.cc
+  void remove_the_tenant();
+
   // upgrade.cc
   void finish_upgrade();
   std::string what_lacks_the_newest_format();

@@ -23,11 +23,25 @@ void Simulation::finish_upgrade() {
   if (std::ranges::none_of(members(), has_it)) {
     world_.log("the upgrade is to be finished");
     operator_.order(protocol::Action::kFinishUpgrade, "");
+    if (world_.chance(0.3)) {
+      world_.after(1us, [this] { nemesis_.strand_roots_leader(); });
+    }
   } else {
     world_.require(std::ranges::none_of(members(), lets_nodes_go_back),
                    "a master's format has risen, and the root's leader knows of no `finish`");
   }
   world_.after(world_.between(100ms, 1s), [this] { finish_upgrade(); });
+}
+
+// So what it makes of the order reaches no other disk.
+void Nemesis::strand_roots_leader() {
+  for (MasterProcess* leader : cluster_.masters) {
+    if (mean_gap_ && leader->is_running() && leader->status().leads_root) {
+      strand(*leader);
+      undo_later("the order to finish meets a stranded leader",
+                 [this] { cluster_.network.heal(); });
+    }
+  }
 }
 
 std::string Simulation::what_lacks_the_newest_format() {

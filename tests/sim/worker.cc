@@ -149,7 +149,9 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
 }
 
 std::optional<pool::IndexEntry> Worker::hit(const Digest& key) {
-  return pool_->may_be_cleared(key) ? std::nullopt : pool_->hit(id_, key, owner_.clock());
+  return pool_->may_be_cleared(key, cluster_.id_of(cluster_.namespace_of(key)))
+             ? std::nullopt
+             : pool_->hit(id_, key, owner_.clock());
 }
 
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Direct direct) {

@@ -22,6 +22,7 @@ class Worker {
   // Its leases and reservations are left for the owner to take back. Another takes its place.
   void only_read() { only_reads_ = true; }
   void die();
+  void connect_as_tenant(Duration timeout);  // Anew, and so it learns the tenant's id.
 
   const OwnerProcess& owner() const { return owner_; }
   bool is_idle() const { return !on_reply_ && views_ == 0; }

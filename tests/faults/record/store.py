@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import random
 import time
+from collections.abc import Callable
 
 import poolkv
 from faults.record.buffers import Buffers
@@ -211,6 +212,15 @@ class RecordedStore:
             return [None] * len(keys)
 
         return self._write("delete", keys, send)
+
+    def note_removal(self, keys: list[str], remove: Callable[[], None]) -> None:
+        """The operator's, of their whole namespace. It returns only once it has succeeded."""
+
+        def send() -> list[None]:
+            remove()
+            return [None] * len(keys)
+
+        self._write("delete", keys, send)
 
     def get(self, keys: list[str]) -> list[tuple[str, object]]:
         """The outcome for each key, and its view if it has one."""
