@@ -43,3 +43,8 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | `test_a_rolling_restart_under_the_main_job` | [Saves were shed without need](bugs-261-263-saves-shed-without-need.md). It also fails with under one core, which its load fills. | The system; and it has the cores to itself. |
 | Any scenario of `test_the_promises_hold`, with "Bad address" before it began | Threads start the scenarios while pytest sets and removes a variable for each test. Python starts a child with `vfork`, so its `exec` read the list of variables while that moved. A loop that does just this failed 144 times of 6,069. | The children get a copy of the environment: none of 13,348 failed. No other thread that starts processes outlives its test. |
 | `test_one_wrong_block_of_any_group_or_stage_would_be_noticed[llama4]` | It swaps the last block that each group saved, but batches are saved side by side, and any could be noted last. Some other swaps change the log-probabilities and no token. | The blocks are listed in the order of their tokens. |
+
+## The control benchmark against real owners
+
+`test_a_request_costs_what_a_real_owners_does[copies]` once missed its 25% by 0.4. It added real hosts' local hits only with views, so with copies it compared 22
+probes with 25. And 4 s of random chains gave from 24.6 to 28.6. It now counts those hits, and draws for 20 s. The benchmark's frames stay a fifth above real owners'.

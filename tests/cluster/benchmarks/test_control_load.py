@@ -72,6 +72,7 @@ class Prompts:
                 self.local_hits += view.was_local
                 view.release()
         else:
+            self.local_hits += sum(store.contains_locally(keys))
             store.restore_into(keys, [bytearray(len(BLOCK)) for _ in keys], timeout=PATIENCE)
         self._save(store, tail)
 
@@ -100,9 +101,10 @@ def test_a_request_costs_what_a_real_owners_does(
     prompts.serve(REQUESTS, takes_views)
     sent = sent_by(prompts.cluster) - before
     # A host of this small fleet has a sixth of all blocks. One of 600 must ask for those too.
-    sent.update(probe=prompts.local_hits, read=prompts.local_hits)
+    sent.update(probe=prompts.local_hits, read=prompts.local_hits * takes_views)
 
-    load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 4]
+    # Its chains are drawn at random, and the means of a shorter run stray by a tenth.
+    load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 20]
     load += ["--plain-keys"] + ["--through-pool", 1] * takes_views
     synthetic = control(tmp_path, *load)["step_1"]["per_request"]
     kinds = ["probe", "read", "put", "eviction", "call_frames"]
