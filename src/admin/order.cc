@@ -62,6 +62,7 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
       if (sent == 0) {
         order.given_at = status->version;
       }
+      order.status_told_at = *status->formats->told_at;
       session.send(link, order);
       if (sent++ == 0 && !was_overtaken) {
         deadline = std::max(deadline, Clock::now() + kPatienceWithAnswer);

@@ -96,6 +96,9 @@ Result<> finish_upgrade(const Access& access, Duration patience) {
                : Error{ErrorCode::kOutcomeUnknown, obstacles + "\n" + status->next_step()};
   }
   if (Result<> given = give_order(access, {protocol::Action::kFinishUpgrade}, patience); !given) {
+    if (given.error().code == ErrorCode::kOutcomeUnknown) {  // So that the next status is final.
+      std::this_thread::sleep_for(with_drift(protocol::kFinishHoldsFor));
+    }
     return given;
   }
   while (!(status = fetch_upgrade_status(access)) || !status->is_finished() ||

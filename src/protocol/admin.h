@@ -55,6 +55,7 @@ struct Order {
   // The root's version before the first copy was sent. An order that was given up may arrive after
   // its repetition, so none takes effect once a later one for its name has been decided.
   HintSince<Format::k12, LogIndex> given_at;
+  HintSince<Format::k12, Time> status_told_at;  // Of the receiver's latest: see kFinishHoldsFor.
 };
 
 inline constexpr std::string_view kOrderOvertaken = "a later order has overtaken this one";

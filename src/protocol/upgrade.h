@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/format.h"
 
 namespace poolkv::protocol {
@@ -20,7 +21,12 @@ struct FormatStatus {
   std::vector<NodeFormat> masters;
   std::vector<NodeFormat> owners;
   HintSince<Format::k12, bool> is_finishing;  // A `finish` has been accepted.
+  HintSince<Format::k12, Time> told_at;       // By this master's clock.
 };
+
+// A `finish` counts only this long after the status that it rests on. One that a link has held up
+// would otherwise act long after the tool had ended, and the status had let nodes go back.
+inline constexpr Duration kFinishHoldsFor = 2s;
 
 // In words, the nodes that are not known to speak `format`. Empty if all are.
 inline std::string obstacles_to(Format format, const FormatStatus& status) {
