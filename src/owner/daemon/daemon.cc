@@ -33,6 +33,7 @@ Daemon::Daemon(const Options& options, Parts parts)
     : config_path_(options.daemon.config),
       drain_timeout_(options.drain_timeout),
       restart_at_sigterm_(options.restart_at_sigterm),
+      await_keeper_(options.await_keeper),
       parts_(std::move(parts)),
       memory_trust_(pool_, options.trust_memory, options.edac_dir,
                     parts_.kept->last_words().memory_failed),
@@ -187,6 +188,7 @@ void Daemon::collect(service::Metrics& metrics) {
 void Daemon::tend_pool() {
   const std::vector<WorkerId> gone = parts_.kept->tend();
   is_pool_kept_ = parts_.kept->is_kept();
+  pool_was_kept_ = is_pool_kept_ ? Clock::now() : pool_was_kept_;
   tell([&](Time now) {
     core_.set_pool_kept(is_pool_kept_);
     for (const WorkerId worker : gone) {

@@ -120,6 +120,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   const std::string config_path_;
   const Duration drain_timeout_;
   const Duration restart_at_sigterm_;
+  const Duration await_keeper_;
   const Time started_ = Clock::now();
   Parts parts_;
   pool::Pool& pool_ = parts_.kept->pool();
@@ -135,6 +136,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   bool has_announced_restart_ = false;
   bool has_had_stop_signal_ = false;
   std::atomic<bool> is_pool_kept_ = false;
+  Time pool_was_kept_ = started_;  // Its keeper may be starting too.
   Ticker complaints_{kComplaintInterval};
   std::atomic<Time> last_periodic_tasks_ = started_;
   Time last_read_;

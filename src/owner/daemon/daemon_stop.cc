@@ -17,7 +17,7 @@ constexpr std::string_view kHowToGiveUp =
 
 void Daemon::on_stop_signal(Duration delay) {
   const bool is_second = std::exchange(has_had_stop_signal_, true);
-  if (is_second && restart_from_) {
+  if (is_second && restart_from_ && is_pool_kept_) {
     exit_and_keep_pool();
   } else if (is_second) {
     size_t last_copies = 0;
@@ -41,10 +41,16 @@ void Daemon::on_restart_signal() {
 }
 
 void Daemon::stop_when_ready_for_restart() {
-  if (is_pool_kept_ && Clock::now() < *restart_from_) {
+  const auto is_too_soon = [this] {
+    return Clock::now() < (is_pool_kept_ ? *restart_from_ : pool_was_kept_ + await_keeper_);
+  };
+  if (is_too_soon()) {
     return;
   }
-  tend_pool();
+  tend_pool();  // The keeper may have gone just now.
+  if (is_too_soon()) {
+    return;
+  }
   bool may_stop = false;
   bool is_pool_known = false;
   tell([&](Time now) {

@@ -44,6 +44,8 @@ void add_flags(service::Flags& flags, Options& options) {
       .for_one_start();
   flags.add("--restart-at-sigterm", options.restart_at_sigterm,
             "take SIGTERM for SIGUSR2 if the keeper still runs this much later; 0 for never");
+  flags.add("--await-keeper", options.await_keeper,
+            "how long after its keeper has gone a restart waits for another, before it drains");
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
   flags.add("--machine", options.machine, "owners that share this never count as two copies");
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");

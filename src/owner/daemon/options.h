@@ -34,6 +34,10 @@ struct Options {
   // machine that shuts down sends SIGTERM too, and must drain. Turn it on only where the keeper is
   // sure to be stopped within this time then, as the chart's is. See journal/keeping-the-pool.md.
   Duration restart_at_sigterm{};
+  // Lets one command restart both the keeper and the owner. Off, since it delays the drain where a
+  // keeper's end is the only sign of a shutdown, as in the chart. Turn it on where a stop has a
+  // signal of its own, as in the package. See journal/bug-623-a-restart-of-both-units.md.
+  Duration await_keeper{};
   // Keeps the kernel from gathering the pool into huge pages; no gain from that was measured. Off,
   // since small pages cost a pool of 64 GB with 24 workers 2.9 GiB more instead of 65 MiB, and the
   // first read of a MiB 48 µs instead of 8. Turn it on if huge pages trouble a host's kernel. See

@@ -325,6 +325,31 @@ def test_the_units_let_an_owner_start_while_its_keeper_lingers():
     assert "poolkv-keeper.service" not in setting_of_unit("owner", "After")
 
 
+@pytest.mark.parametrize("role", ["keeper", "owner"])
+def test_no_number_of_restarts_leaves_a_unit_down(role):
+    assert setting_of_unit(role, "StartLimitIntervalSec") == ["0"]
+
+
+def test_a_restart_of_both_units_keeps_the_pool(start):
+    """Bug 623."""
+    _program, _flag, _config, *flags = setting_of_unit("owner", "ExecStart")
+    cluster = start()
+    (owner,), (keeper,) = cluster.owners, cluster.keepers
+    owner.stop_for_restart()
+    come_back(owner, [*owner.argv, *flags])
+    with owner.paused():
+        os.kill(keeper.pid, signal.SIGTERM)
+        os.kill(owner.pid, signal.SIGTERM)
+        keeper.exit_status()
+    wait_until(lambda: "the keeper has gone" in owner.log(), "the owner has noticed")
+    keeper.restart()
+    wait_until(lambda: not owner.is_running() or "cannot keep" in owner.log(), "it has decided")
+    assert "cannot keep" not in owner.log()
+    owner.exit_status()
+    come_back(owner)
+    assert contents(owner) == VALUES
+
+
 def test_a_lingering_keeper_stays_until_an_owner_has_the_pool(start):
     cluster = start()
     (owner,), (keeper,) = cluster.owners, cluster.keepers
@@ -345,6 +370,7 @@ def test_a_lingering_keeper_stays_until_an_owner_has_the_pool(start):
     [
         ("", signal.SIGTERM, True),
         ("", signal.SIGUSR2, False),
+        ("--await-keeper 500ms", signal.SIGUSR2, False),
         ("--restart-at-sigterm 10ms", signal.SIGINT, True),
         ("--restart-at-sigterm 600s", signal.SIGTERM, False),
     ],
