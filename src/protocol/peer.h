@@ -16,6 +16,7 @@ struct Store {
   Value value;
   ChainPosition position;
   bool shard_is_up = false;  // The writer has a serving lease on the value's shard.
+  HintSince<Format::k12, NamespaceId> space;
 };
 
 struct Stored {

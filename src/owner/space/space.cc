@@ -33,7 +33,8 @@ size_t Space::most_blocks(uint64_t pool_bytes) {
 
 // ---- Allocation.
 
-std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now) {
+std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now,
+                                      std::optional<protocol::NamespaceId> put_in) {
   POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
   const uint32_t needed = footprint(size);
   if (!find_slot()) {
@@ -44,6 +45,8 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
     if (offset && blocks_.drop_spares({*offset, *offset + needed})) {
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, needed, state, queue});
+      put_in_[slot] = put_in;
+      count_for_quota(slot, +1);
       headroom_.note_allocated(needed, blocks_.total(Queue::kFetched).bytes, now);
       if (needed >= demand_.first_size) {
         slid_before_demand_ = slider_.bytes_passed();
@@ -74,6 +77,7 @@ bool Space::find_slot() {
 void Space::restore(SlotId slot, Extent extent, uint64_t next, BlockState state) {
   const uint64_t limit = std::min(next, blocks_.layout().segment_at(extent.offset).end);
   const uint32_t room = std::min<uint64_t>(footprint(extent.size), limit - extent.offset);
+  put_in_[slot].reset();
   blocks_.restore(slot, {extent.offset, Time{}, extent.size, room, state}, next);
 }
 
@@ -189,6 +193,9 @@ void Space::count_for_quota(SlotId slot, int64_t sign) {
   const Block& block = blocks_[slot];
   if (block.state == BlockState::kSaved || block.state == BlockState::kPinned) {
     policy_.quotas().count(policy_.namespace_of(slot), sign * charge_of(block), block.is_own);
+  } else if (const auto space = put_in_[slot]; space && block.state == BlockState::kPending) {
+    policy_.quotas().count_pending(*space, sign * charge_of(block));
+    named_pending_bytes_ += sign * block.footprint;
   }
 }
 
@@ -224,24 +231,42 @@ void Space::review_busy(Queue queue, size_t count, Time now) {
 
 // ---- Eviction.
 
-// An owner that has had no plan yet would evict what the quotas protect.
-void Space::follow(const protocol::QuotaPlan& plan, size_t replicas, Time now) {
-  if (plan.is_known) {
-    policy_.quotas().follow(plan, pool_bytes(), replicas);
-    awaits_quotas_until_ = {};
-  } else if (!plan.uses.empty() && !policy_.quotas().has_quotas()) {
-    awaits_quotas_until_ = now + kVictimKeepsTurn;
+bool Space::has_many_pending() const {
+  return blocks_.total(BlockState::kPending).bytes > pool_bytes() / kMostEvictedAhead;
+}
+
+// Whether much of the pool is undecided, and will go before this namespace once it is saved. A
+// repair or an older writer names no namespace, so theirs may be a flood's.
+bool Space::is_behind_pending(protocol::NamespaceId space) const {
+  const QuotaOrder& quotas = policy_.quotas();
+  const uint64_t pending = blocks_.total(BlockState::kPending).bytes;
+  const uint64_t unnamed = quotas.protects(space) ? pending - named_pending_bytes_ : 0;
+  return unnamed + quotas.pending_ahead_of(space) > pool_bytes() / kMostEvictedAhead;
+}
+
+// A flood waits for its own room, however long that takes. But slots that nobody commits must not
+// stop those who are entitled to room, who in the end evict just what they need.
+bool Space::may_evict_from(protocol::NamespaceId space, Time now) {
+  if (!has_many_pending() || !is_behind_pending(space)) {
+    victims_were_in_turn_ = now;
+    return true;
   }
+  const uint64_t entitled = demand_.bytes_against(policy_.quotas().rank(space).tier);
+  if (entitled == 0) {
+    none_was_entitled_ = now;
+  }
+  return blocks_.total(Queue::kAsked).bytes < entitled &&
+         now >= std::min(victims_were_in_turn_, none_was_entitled_) + kVictimKeepsTurn;
 }
 
 std::optional<SlotId> Space::next_victim(Time now) {
   review(now);
-  // A holder hears late that its copies are saved. They may be a flood's, which must go first.
-  if (blocks_.total(BlockState::kPending).bytes <= pool_bytes() / kMostEvictedAhead) {
-    few_were_pending_ = now;
+  if (!has_many_pending()) {
+    victims_were_in_turn_ = none_was_entitled_ = now;
+  } else if (demand_.bytes == demand_.over_quota_bytes) {
+    none_was_entitled_ = now;
   }
-  const bool awaits_pending = now > few_were_pending_ && now < few_were_pending_ + kVictimKeepsTurn;
-  if (now < awaits_quotas_until_) {
+  if (policy_.quotas().awaits_plan(now)) {
     return std::nullopt;
   }
   const uint64_t most_overdue = pool_bytes() / kMostEvictedAhead / 2 + demand_.first_size;
@@ -251,7 +276,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
   }
   for (size_t tries = 0; tries < kMostTries; ++tries) {
     const std::optional<SlotId> slot = policy_.next_victim(now);
-    if (!slot || (awaits_pending && policy_.quotas().protects(policy_.namespace_of(*slot)))) {
+    if (!slot || !may_evict_from(policy_.namespace_of(*slot), now)) {
       break;
     }
     if (!blocks_.is_busy(*slot)) {

@@ -32,8 +32,18 @@ struct Origin {
 struct Demand {
   uint64_t bytes = 0;
   uint32_t first_size = 0;  // Of the one to be served first.
+  // Parts of `bytes`, by the tier that their values will be in.
+  uint64_t unreserved_bytes = 0;
+  uint64_t over_quota_bytes = 0;
 
-  void add(uint32_t footprint) {
+  // Of those that would go no sooner than a value of this tier.
+  uint64_t bytes_against(QuotaOrder::Tier tier) const {
+    return bytes - (tier < QuotaOrder::Tier::kUnreserved ? unreserved_bytes : 0) -
+           (tier < QuotaOrder::Tier::kOverQuota ? over_quota_bytes : 0);
+  }
+  void add(uint32_t footprint, QuotaOrder::Tier tier = QuotaOrder::Tier::kLast) {
+    unreserved_bytes += tier == QuotaOrder::Tier::kUnreserved ? footprint : 0;
+    over_quota_bytes += tier == QuotaOrder::Tier::kOverQuota ? footprint : 0;
     first_size = bytes == 0 ? footprint : first_size;
     bytes += footprint;
   }
@@ -50,7 +60,8 @@ class Space {
 
   uint32_t footprint(uint32_t size) const { return blocks_.layout().footprint(size); }
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
-  std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now);
+  std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now,
+                                 std::optional<protocol::NamespaceId> put_in = {});
   // Puts a predecessor's block where it lay. `next` is where the following one begins, which is
   // sooner than its footprint says if the pool has grown.
   void restore(SlotId slot, Extent extent, uint64_t next, BlockState state);
@@ -67,7 +78,9 @@ class Space {
   // How often a value's holders should hear that it is being read.
   Duration touch_interval() const;
 
-  void follow(const protocol::QuotaPlan& plan, size_t replicas, Time now);
+  void follow(const protocol::QuotaPlan& plan, size_t replicas, Time now) {
+    policy_.quotas().follow(plan, pool_bytes(), replicas, now);
+  }
   // The next value to evict, which becomes kLeaving. Empty while enough room is on its way.
   // Also finds out which leases have ended, so call it at every poll.
   std::optional<SlotId> next_victim(Time now);
@@ -97,6 +110,9 @@ class Space {
   void set_queue(SlotId slot, Queue queue, Time now);
   void set_state(SlotId slot, BlockState state, Queue queue, Time since);
   void count_for_quota(SlotId slot, int64_t sign);
+  bool has_many_pending() const;
+  bool is_behind_pending(protocol::NamespaceId space) const;
+  bool may_evict_from(protocol::NamespaceId space, Time now);
   void review(Time now);
   void review_busy(Queue queue, size_t count, Time now);
 
@@ -125,9 +141,11 @@ class Space {
   Demand demand_;
   uint64_t slid_before_demand_ = 0;  // How far the slider had gone when the first waiter came.
   Time reviewed_at_;
-  Time awaits_quotas_until_;
-  Time few_were_pending_;
-  Time nothing_could_go_;  // When a victim was last wanted, and all were busy.
+  SlotTable<std::optional<protocol::NamespaceId>> put_in_;
+  uint64_t named_pending_bytes_ = 0;  // The footprints of the pending blocks that have one.
+  Time victims_were_in_turn_;         // When undecided puts last held up no eviction.
+  Time none_was_entitled_;            // When they last held up no waiter but their like.
+  Time nothing_could_go_;             // When a victim was last wanted, and all were busy.
 
   Range window_;  // Being emptied, so that nothing is allocated in it.
   size_t moves_under_way_ = 0;

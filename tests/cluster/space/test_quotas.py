@@ -3,6 +3,7 @@
 import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -19,6 +20,7 @@ from harness import (
     read,
     wait_until,
 )
+from reboots import Start
 
 BLOCK = payload("block", 256 * KIB)
 NUMBERS = itertools.count()
@@ -121,6 +123,23 @@ def test_a_flood_evicts_only_itself_through_restarts(start_cluster):
         put_blocks(flood, 40)
         assert not may_pin(flood, "pin")
         assert all(read(calm, key) == BLOCK for key in keys)
+
+
+def test_a_floods_open_slots_evict_nothing_within_a_quota(start_cluster: Start) -> None:
+    """Bug K31."""
+    cluster = start_cluster(masters=1, owners=2, pool_mib=32, flags=("--shards", 2))
+    cluster.tool("namespace", "set", "calm", "--quota", "12MiB")
+    cluster.tool("namespace", "set", "flood", "--quota", "4MiB")
+    calm = cluster.connect(0, "calm")
+    keys = put_blocks(calm, 10)
+    writers = [cluster.connect(0, "flood") for _ in range(4)]
+    slots = []
+    with suppress(poolkv.Refused):
+        for number in range(32):
+            slots.append(writers[number % 4].reserve(f"{number}", MIB, timeout=PATIENCE))
+    assert len(slots) > 16, "it may use room that nobody wants"
+    assert all(calm.contains_many(keys))
+    put_blocks(calm, 1)
 
 
 def test_the_tool_and_the_metrics_count_each_namespace(cluster):

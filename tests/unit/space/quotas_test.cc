@@ -20,7 +20,7 @@ class Quotas : public testing::Test {
     for (const auto& [space, quota] : quotas) {
       plan.uses.push_back({space, quota * kMiB, held(space).size() * kMiB});
     }
-    pool.space().policy().quotas().follow(plan, kBlocks * kMiB, 1);
+    pool.space().follow(plan, 1, pool.now());
   }
 
   void save(NamespaceId space, size_t count, BlockState state = BlockState::kSaved) {
@@ -41,6 +41,20 @@ class Quotas : public testing::Test {
     for (const SlotId slot : held(space)) {
       pool.set_busy(slot, is_busy);
     }
+  }
+
+  // The flood's slots fill the pool, and then a put of this tier waits for long.
+  size_t evicted_beside_open_slots(QuotaOrder::Tier waiter) {
+    save(kCalm, 30);
+    pool.put_in = kFlood;
+    save(kFlood, 60, BlockState::kPending);
+    Demand demand;
+    demand.add(12 * kMiB, waiter);
+    pool.space().set_demand(demand);
+    for (int polls = 0; polls < 5000; ++polls) {
+      pool.poll();
+    }
+    return 30 - held(kCalm).size();
   }
 
   TestPool pool{kBlocks * kMiB};
@@ -65,8 +79,7 @@ TEST_F(Quotas, AFloodUsesSpareRoomAndEvictsOnlyItselfEvenBeforeTheNextPlan) {
 TEST_F(Quotas, APlanFromBeforeAFloodDoesNotHideIt) {
   save(kCalm, 30);
   save(kFlood, 60);
-  pool.space().policy().quotas().follow({true, kBlocks * kMiB, {{kFlood, 10 * kMiB, 0}}},
-                                        kBlocks * kMiB, 1);
+  pool.space().follow({true, kBlocks * kMiB, {{kFlood, 10 * kMiB, 0}}}, 1, pool.now());
   save(kFlood, 100);
   EXPECT_EQ(held(kCalm).size(), 30);
 }
@@ -83,6 +96,21 @@ TEST_F(Quotas, AProtectedValueDoesNotGoForCopiesThatAreNotKnownToBeSaved) {
 
   save(kFlood, 15, BlockState::kPending);
   EXPECT_LT(held(kCalm).size(), 30) << "slots that nobody commits must not stop the host";
+}
+
+TEST_F(Quotas, AFloodWaitsForItsOwnUndecidedPutsHoweverLongTheyTake) {
+  plan({{kCalm, 40}, {kFlood, 10}});
+  EXPECT_EQ(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
+}
+
+TEST_F(Quotas, AFloodsUndecidedPutsAlsoSpareThoseWithoutAQuota) {
+  plan({{kFlood, 10}});
+  EXPECT_EQ(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
+}
+
+TEST_F(Quotas, AFloodsUndecidedPutsDoNotStopAPutWithinItsQuota) {
+  plan({{kCalm, 50}, {kFlood, 10}});
+  EXPECT_GT(evicted_beside_open_slots(QuotaOrder::Tier::kLast), 0);
 }
 
 TEST_F(Quotas, SpareRoomIsGivenBackDownToTheQuota) {
@@ -157,7 +185,7 @@ TEST_F(Quotas, NobodyWaitsForValuesThatAreLeased) {
 
 TEST(QuotaOrder, CopiesFromOtherHostsStandForThoseElsewhere) {
   QuotaOrder order;
-  order.follow({true, 4 * kGiB, {{NamespaceId{1}, 100, 40}}}, kGiB, 2);
+  order.follow({true, 4 * kGiB, {{NamespaceId{1}, 100, 40}}}, kGiB, 2, Time{});
   order.count(NamespaceId{1}, 30, /*is_own=*/true);
   order.count(NamespaceId{1}, 10, /*is_own=*/false);
   EXPECT_EQ(order.rank(NamespaceId{1}).tier, QuotaOrder::Tier::kLast);
@@ -167,7 +195,7 @@ TEST(QuotaOrder, CopiesFromOtherHostsStandForThoseElsewhere) {
 
 TEST(QuotaOrder, ThoseThatThisPoolLosesDoNot) {
   QuotaOrder order;
-  order.follow({true, 4 * kGiB, {{NamespaceId{1}, 100, 200}}}, kGiB, 2);
+  order.follow({true, 4 * kGiB, {{NamespaceId{1}, 100, 200}}}, kGiB, 2, Time{});
   order.count(NamespaceId{1}, -90, /*is_own=*/false);
   EXPECT_EQ(order.rank(NamespaceId{1}).tier, QuotaOrder::Tier::kOverQuota);
 }

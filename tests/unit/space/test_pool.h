@@ -44,7 +44,7 @@ class TestPool : public BlockUsage {
 
   std::optional<SlotId> try_add(uint32_t size, BlockState state) {
     const BlockState first = state == BlockState::kCached ? state : BlockState::kPending;
-    const auto extent = space_.allocate(next_slot_, size, first, now_);
+    const auto extent = space_.allocate(next_slot_, size, first, now_, put_in);
     if (!extent) {
       return std::nullopt;
     }
@@ -134,6 +134,7 @@ class TestPool : public BlockUsage {
   Space& space() { return space_; }
 
   Origin origin;  // Of the next values.
+  std::optional<protocol::NamespaceId> put_in;
   bool masters_answer = true;
   bool are_busy_blocks_leased = true;  // Otherwise the owner holds them, for a read under way.
 

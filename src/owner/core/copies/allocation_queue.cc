@@ -20,11 +20,21 @@ void AllocationQueue::enter(Hold copy, Time deadline, Done done) {
     return;
   }
   ++context_.counters.waits_for_room;
-  const auto is_fetch = [](const Waiter& waiter) { return waiter.is_fetch; };
-  const bool is_for_reader = copy->role == Role::kCached;
+  const bool is_fetch = copy->role == Role::kCached;
+  const QuotaOrder::Tier tier = tier_of(*copy);
+  const auto place_of = [](const Waiter& waiter) {
+    return std::pair(!waiter.is_fetch, waiter.tier);
+  };
   line_.insert(
-      is_for_reader ? std::ranges::partition_point(line_, is_fetch) : line_.end(),
-      {std::move(copy), is_for_reader, context_.now, context_.now, deadline, std::move(done)});
+      std::ranges::upper_bound(line_, std::pair(!is_fetch, tier), {}, place_of),
+      {std::move(copy), is_fetch, tier, context_.now, context_.now, deadline, std::move(done)});
+}
+
+// A fetch or a repair adds nothing to any namespace.
+QuotaOrder::Tier AllocationQueue::tier_of(const Copy& copy) const {
+  const auto charge = static_cast<int64_t>(protocol::quota_charge(copy.value.size));
+  return copy.put_in ? copies_.space().policy().quotas().tier_to_come(*copy.put_in, charge)
+                     : QuotaOrder::Tier::kLast;
 }
 
 void AllocationQueue::poll() {
@@ -47,7 +57,7 @@ void AllocationQueue::poll() {
       leaving.emplace_back(std::move(waiter), false);
     } else {
       smallest_failed = std::min(smallest_failed, size);
-      demand.add(copies_.space().footprint(size));
+      demand.add(copies_.space().footprint(size), waiter.tier);
       line_.push_back(std::move(waiter));
     }
   }

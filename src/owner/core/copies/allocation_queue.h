@@ -4,8 +4,9 @@
 
 namespace poolkv::owner {
 
-// Copies that wait for room in the pool. Fetches go before puts, and a copy that fits never waits
-// for one that does not. A reader's fetch is given up only when the line ahead of it stands still.
+// Copies that wait for room in the pool. Fetches go first, and puts in the order in which quotas
+// keep their values, but a copy that fits never waits for one that does not. A reader's fetch is
+// given up only when the line ahead of it stands still.
 class AllocationQueue {
  public:
   using Done = std::function<void(bool has_room)>;
@@ -23,12 +24,14 @@ class AllocationQueue {
   struct Waiter {
     Hold copy;
     bool is_fetch = false;
+    QuotaOrder::Tier tier{};
     Time entered;
     Time since;  // Its patience counts from here.
     Time deadline;
     Done done;
   };
 
+  QuotaOrder::Tier tier_of(const Copy& copy) const;
   bool allocate(Copy& copy);
   bool is_wanted(const Waiter& waiter) const;
   bool has_waited_enough(const Waiter& waiter) const;

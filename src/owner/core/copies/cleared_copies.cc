@@ -22,6 +22,7 @@ void Copies::on_cleared(GroupId shard, const protocol::Cleared& cleared) {
       continue;
     }
     generations.begin(begun);
+    disk_.on_cleared(shard, begun);
     unsearched_[shard] = in_shard(shard).size();
     unsearched_disk_rows_ = disk_rows_at_clear_ = disk_.by_row().size();
     if (begun.begins_half_round()) {

@@ -170,7 +170,8 @@ bool Copies::allocate(Copy& copy) {
   }
   make_room_from_cleared(copy.value.size);
   copy.block_state = copy.role == Role::kCached ? BlockState::kCached : BlockState::kPending;
-  copy.extent = space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now);
+  copy.extent =
+      space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now, copy.put_in);
   refresh(copy);
   return copy.extent.has_value();
 }
@@ -246,6 +247,7 @@ void Copies::save(Copy& copy, const protocol::Record& record) {
                 .space = namespace_of(*record.generation)};
   // A copy that is made by repair is no new use of its key.
   if (const auto position = std::exchange(copy.position, std::nullopt)) {
+    copy.put_at = context_.now;
     origin.position = *position;
     origin.last_use = record.last_use;
   }

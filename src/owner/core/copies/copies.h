@@ -90,6 +90,8 @@ class Copies : private BlockUsage {
   // The value has ended for good.
   void end_everywhere(WriteId value);
   void end_cleared_on_disk(size_t most_rows);
+  // What that has yet to free.
+  uint64_t cleared_pages() const { return unsearched_disk_rows_ > 0 ? disk_.cleared_pages() : 0; }
   // Ends a saved copy, if the disk can stand for it.
   [[nodiscard]] bool leave_to_disk(Copy& copy);
   // Its bytes have come from the disk, and are right.
@@ -136,7 +138,7 @@ class Copies : private BlockUsage {
   Context& context_;
   MasterLinks& links_;
   Space space_;
-  DiskCopies disk_{context_};
+  DiskCopies disk_{context_, context_.drive};
   std::vector<DiskCandidate> disk_candidates_;
 
   std::vector<Copy> copies_;  // By slot. It has room for all, so none ever moves.

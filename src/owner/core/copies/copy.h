@@ -45,6 +45,8 @@ struct Copy {
   bool is_from_quorum = false;  // No leader knows of it yet, so it is in no fan-out tree.
 
   std::optional<protocol::ChainPosition> position;  // Known if it came with its put.
+  std::optional<protocol::NamespaceId> put_in;      // Likewise.
+  Time put_at;                                      // When it was saved, if it came with its put.
   bool was_sifted = false;  // Its reservation has looked for an existing value.
   Time quiet_until;         // Its holders have recently been told of a read.
   bool is_awaited = false;  // It was prefetched, and no worker has read it since.

@@ -1,11 +1,12 @@
 #include "owner/core/disk/disk_copies.h"
 
 #include "base/sabotage.h"
+#include "owner/space/tuning.h"
 
 namespace poolkv::owner {
 
-DiskCopies::DiskCopies(Context& context)
-    : context_(context), pages_(context.drive != nullptr ? context.drive->pages() : 0) {}
+DiskCopies::DiskCopies(const LocalState& context, Drive* drive)
+    : context_(context), drive_(drive), pages_(drive != nullptr ? drive->pages() : 0) {}
 
 DiskCopy* DiskCopies::find(WriteId value) {
   const DiskCopy* copy = std::as_const(*this).find(value);
@@ -67,7 +68,7 @@ void DiskCopies::restore(std::vector<DiskRow> rows) {
   for (DiskRow& row : rows) {
     copies_.resize(std::max<size_t>(copies_.size(), raw(row.id) + 1));
     if (!allocator_.take(row.runs)) {
-      context_.drive->clear(row.id);
+      drive_->clear(row.id);
       continue;
     }
     end(row.value.id);
@@ -135,6 +136,26 @@ void DiskCopies::set_stage(DiskCopy& copy, DiskStage stage) {
     order_.set_namespace(slot_of(copy), namespace_of(copy.row.generation));
     order_.list(slot_of(copy));
   }
+  keep_turn_if_inherited(copy);
+}
+
+void DiskCopies::keep_turn_if_inherited(const DiskCopy& copy) {
+  if (copy.is_found() || copy.stage == DiskStage::kClaimed) {
+    reclaimed_at_ = context_.now;
+    if (!copy.row.is_pinned) {
+      order_.set_namespace(slot_of(copy), namespace_of(copy.row.generation));
+      order_.keep_turn(slot_of(copy));
+    }
+  }
+}
+
+void DiskCopies::save(DiskCopy& copy, Time put_at) {
+  set_stage(copy, DiskStage::kSaved);
+  if (const protocol::Value& value = copy.row.value; put_at < planned_at_) {
+    order_.quotas().discount_for_fleet(namespace_of(copy.row.generation),
+                                       static_cast<int64_t>(protocol::quota_charge(value.size)),
+                                       /*is_own=*/value.id.writer == context_.self);
+  }
 }
 
 void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoch> grant) {
@@ -156,10 +177,12 @@ void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoc
   copy->holders = record.holders;
   add_to_total(*copy, -1);
   copy->row.is_pinned = record.pinned;
-  add_to_total(*copy, +1);
   copy->row.generation = *record.generation;
+  add_to_total(*copy, +1);
   copy->grant = grant.value_or(copy->grant);
-  if (copy->stage == DiskStage::kClaimed || (copy->is_saved() && record.pinned)) {
+  if (copy->stage == DiskStage::kClaimed) {
+    save(*copy);
+  } else if (copy->is_saved() && record.pinned) {
     set_stage(*copy, DiskStage::kSaved);
   }
 }
@@ -170,7 +193,7 @@ void DiskCopies::end(DiskCopy& copy) {
   }
   // A row that is being written is cleared when that is over.
   if (copy.stage != DiskStage::kWriting && enforced(Safeguard::kClearDiskRows)) {
-    context_.drive->clear(copy.row.id);
+    drive_->clear(copy.row.id);
   }
   set_alone(copy, false);
   if (superseded_.erase(copy.row.id) == 0) {
@@ -220,13 +243,20 @@ uint64_t DiskCopies::charge_of_those_alone(protocol::NamespaceId space) const {
 }
 
 void DiskCopies::follow(const protocol::QuotaPlan& plan) {
-  if (plan.is_known) {
-    order_.quotas().follow(plan, context_.identity.pool_bytes, context_.settings.replicas);
-  }
+  planned_at_ = plan.is_known ? context_.now : planned_at_;
+  order_.quotas().follow(plan, context_.identity.pool_bytes, context_.settings.replicas,
+                         context_.now);
+}
+
+// Rows that wait for an operator or for a shard that is down must not stop all writes.
+bool DiskCopies::awaits_victim() const {
+  const bool is_reclaiming = context_.now < reclaimed_at_ + kVictimKeepsTurn;
+  return order_.quotas().awaits_plan(context_.now) ||
+         (is_reclaiming && !order_.empty() && !order_.next_victim(context_.now));
 }
 
 DiskCopy* DiskCopies::next_victim() {
-  const std::optional<SlotId> slot = order_.next_victim(context_.now);
+  const std::optional<SlotId> slot = order_.first_listed(context_.now);
   return slot ? &copies_[raw(*slot)] : nullptr;
 }
 
@@ -240,6 +270,7 @@ DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
   copy = {.row = std::move(row), .position = age.position, .stage = stage};
   add_to_total(copy, +1);
   order_.resume(slot_of(copy), copy.row.value.size, {age.used, age.position});
+  keep_turn_if_inherited(copy);
   return copy;
 }
 
@@ -253,6 +284,31 @@ void DiskCopies::add_to_total(const DiskCopy& copy, int64_t sign) {
     order_.quotas().count(namespace_of(copy.row.generation),
                           sign * static_cast<int64_t>(protocol::quota_charge(value.size)),
                           /*is_own=*/value.id.writer == context_.self);
+    add_to_cohort(copy, sign);
+  }
+}
+
+// An empty value counts too, since it may be a row that is lacking.
+void DiskCopies::add_to_cohort(const DiskCopy& copy, int64_t sign) {
+  const protocol::NamespaceGeneration generation = copy.row.generation;
+  const std::tuple id(context_.shard_of(copy.row.value.key), namespace_of(generation),
+                      generation.count());
+  const int64_t pages = sign * std::max(copy.pages(), 1U);
+  Cohort& cohort = cohorts_[id];
+  cleared_pages_ += cohort.is_cleared ? pages : 0;
+  if ((cohort.pages += pages) == 0) {
+    cohorts_.erase(id);
+  }
+}
+
+void DiskCopies::on_cleared(GroupId shard, protocol::NamespaceGeneration begun) {
+  const protocol::NamespaceId space = namespace_of(begun);
+  const auto last = cohorts_.upper_bound({shard, space, UINT32_MAX});
+  for (auto next = cohorts_.lower_bound({shard, space, 0}); next != last; ++next) {
+    auto& [id, cohort] = *next;
+    if (std::get<uint32_t>(id) != begun.count() && !std::exchange(cohort.is_cleared, true)) {
+      cleared_pages_ += cohort.pages;
+    }
   }
 }
 

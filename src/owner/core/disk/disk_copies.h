@@ -54,7 +54,7 @@ struct DiskCopy {
 // disk it stays empty.
 class DiskCopies {
  public:
-  explicit DiskCopies(Context& context);
+  DiskCopies(const LocalState& context, Drive* drive);
 
   uint32_t pages() const { return pages_; }
   uint32_t free_pages() const { return allocator_.free_pages(); }
@@ -94,6 +94,8 @@ class DiskCopies {
   bool has_free_row() const { return !free_rows_.empty(); }
 
   void set_stage(DiskCopy& copy, DiskStage stage);
+  // For one that was written or claimed. `put_at` is as for a Copy.
+  void save(DiskCopy& copy, Time put_at = {});
   // Takes in what the shard's leader has just said of a value.
   void apply_record(const protocol::Record& record, std::optional<Epoch> grant);
   void end(DiskCopy& copy);
@@ -103,6 +105,9 @@ class DiskCopies {
   uint64_t withdrawals() const { return withdrawals_; }  // Of those that were vouched for.
   void end_operation(DiskCopy& copy);
 
+  void on_cleared(GroupId shard, protocol::NamespaceGeneration begun);
+  uint64_t cleared_pages() const { return cleared_pages_; }  // Of saved copies that it has voided.
+
   // The value was used, on this host or any other.
   void touch(WriteId value);
   Time last_used(const DiskCopy& copy) const { return order_.last_used(slot_of(copy)); }
@@ -111,6 +116,9 @@ class DiskCopies {
   uint64_t bytes_alone() const { return bytes_alone_; }
   uint64_t charge_of_those_alone(protocol::NamespaceId space) const;  // To its quota.
   void follow(const protocol::QuotaPlan& plan);
+  // Whether a better victim will soon be known: by the first plan, or from rows that are being
+  // reclaimed.
+  bool awaits_victim() const;
   // The saved copy that should go next, which is never a pin. Null if there is none.
   DiskCopy* next_victim();
   void pass_over(const DiskCopy& victim) { order_.unlist(slot_of(victim)); }
@@ -123,16 +131,25 @@ class DiskCopies {
     uint64_t bytes = 0;
   };
 
+  // The saved copies of one generation in one shard.
+  struct Cohort {
+    uint64_t pages = 0;
+    bool is_cleared = false;
+  };
+
   static SlotId slot_of(const DiskCopy& copy) { return static_cast<SlotId>(raw(copy.row.id)); }
 
   absl::InlinedVector<WriteId, 1> select(const Digest& key, bool (DiskCopy::*test)() const) const;
   DiskCopy* add_outside(PageRun stretch, const protocol::Record& record, Epoch grant,
                         const Age& age);
   DiskCopy& fill(DiskRow row, DiskStage stage, const Age& age);
+  void keep_turn_if_inherited(const DiskCopy& copy);
   void add_to_total(const DiskCopy& copy, int64_t sign);
+  void add_to_cohort(const DiskCopy& copy, int64_t sign);
   void free_if_idle(DiskCopy& copy);
 
-  Context& context_;
+  const LocalState& context_;
+  Drive* drive_;
   uint32_t pages_;
   PageAllocator allocator_{pages_};
   std::deque<DiskCopy> copies_;  // By row.
@@ -147,6 +164,10 @@ class DiskCopies {
   int64_t bytes_alone_ = 0;
   absl::flat_hash_map<protocol::NamespaceId, uint64_t> charges_of_those_alone_;
   std::array<Total, raw(DiskStage::kEnded) + 1> totals_{};
+  absl::btree_map<std::tuple<GroupId, protocol::NamespaceId, uint32_t>, Cohort> cohorts_;
+  uint64_t cleared_pages_ = 0;
+  Time planned_at_;
+  Time reclaimed_at_;  // When a row was last found or claimed.
   // It gets no plan of retentions, which is made for the pools' size. So it is LRU, under quotas.
   EvictionPolicy order_;
 };

@@ -7,6 +7,9 @@
 namespace poolkv::owner {
 
 bool DiskEvictor::make_room(uint64_t pages, bool is_for_pin) {
+  if (make_room_from_cleared(pages) || disk_.awaits_victim()) {
+    return true;
+  }
   const uint64_t free_before = disk_.free_pages();
   const bool is_scattered = pages > 0 && disk_.has_free_row() &&
                             free_before >= disk_.pages() / kDiskPerScatteredRoom + pages;
@@ -31,6 +34,20 @@ bool DiskEvictor::make_room(uint64_t pages, bool is_for_pin) {
     evict(*victim);
   }
   return true;
+}
+
+// What it does not reach now counts as room on its way, so that nothing is evicted in its place.
+bool DiskEvictor::make_room_from_cleared(uint64_t pages) {
+  const uint64_t before = copies_.cleared_pages();
+  const uint64_t wanted =
+      pages > 0 ? std::min(before, pages + disk_.pages() / kDiskPerHeadroom) : 0;
+  const size_t saved = disk_.count(DiskStage::kSaved);
+  for (size_t rows = 0; rows < kMostDiskRowsSearched && before - copies_.cleared_pages() < wanted &&
+                        saved - disk_.count(DiskStage::kSaved) < kMostDiskRowsPerStep;
+       ++rows) {
+    copies_.end_cleared_on_disk(1);
+  }
+  return copies_.cleared_pages() < before;
 }
 
 void DiskEvictor::on_spared(WriteId value) {
@@ -136,7 +153,8 @@ void DiskEvictor::displace(DiskCopy& copy) {
 // An empty value counts too, since it may be a row that is lacking.
 uint64_t DiskEvictor::pages_coming() const {
   return std::max<uint64_t>(disk_.pages_in(DiskStage::kEvicting), disk_.evicting().size()) +
-         disk_.pages_in(DiskStage::kSuperseded) + disk_.pages_in(DiskStage::kEnded);
+         disk_.pages_in(DiskStage::kSuperseded) + disk_.pages_in(DiskStage::kEnded) +
+         copies_.cleared_pages();
 }
 
 void DiskEvictor::evict(DiskCopy& victim) {

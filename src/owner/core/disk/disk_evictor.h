@@ -32,6 +32,7 @@ class DiskEvictor {
     std::vector<WriteId> to_move;
   };
 
+  bool make_room_from_cleared(uint64_t pages);          // False if it has made none.
   bool clear_stretch(uint32_t pages, bool is_for_pin);  // False if it finds none.
   std::optional<Stretch> find_stretch(uint32_t pages, bool may_move_pins) const;
   bool can_move(const DiskCopy& copy, uint64_t for_pages) const;

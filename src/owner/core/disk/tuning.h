@@ -62,6 +62,7 @@ inline constexpr Duration kRestBetweenDiskProbes = 250ms;
 // ---- Bounds on the work of one call, which holds up the whole owner.
 
 inline constexpr size_t kMostDiskRowsPerStep = 1024;
+inline constexpr size_t kMostDiskRowsSearched = 16384;  // For cleared ones, while a write waits.
 inline constexpr size_t kMostDiskVictimsAtOnce = 64;
 
 }  // namespace poolkv::owner

@@ -159,7 +159,7 @@ void WriteBehind::on_written(const Copy& source, DiskCopy& copy, std::optional<D
     context_.counters.disk->skipped_bytes += source.value.size;
     paused_until_ = context_.now + kPauseAfterWriteError;
   } else if (copy.stage == DiskStage::kWriting && source.role == Role::kSaved && !source.ended) {
-    disk_.set_stage(copy, DiskStage::kSaved);
+    disk_.save(copy, source.put_at);
   }
 }
 

@@ -409,7 +409,7 @@ void Puts::ask(Put& put, Incarnation owner) {
 void Puts::send_store(const Put& put, Incarnation target) {
   const protocol::Value& value = put.commit.value;
   fleet_.post(target, protocol::Store{value, put.copy->position.value_or(protocol::ChainPosition{}),
-                                      writes_.can_send(value.key)});
+                                      writes_.can_send(value.key), *put.commit.space});
 }
 
 void Puts::remind_later(Put& put) {

@@ -42,6 +42,9 @@ void Replicas::on_store(const protocol::Store& store) {
   }
   copy->role = Role::kPending;
   copy->position = store.position;
+  if (context_.format >= Format::k12) {
+    copy->put_in = *store.space;
+  }
   waiting_[id] = {copy, Offer(copy),
                   context_.alarms.set(context_.now + protocol::kPlacementLease,
                                       [this, id] { on_lease_expired(id); })};

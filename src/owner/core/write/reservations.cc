@@ -109,6 +109,7 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
     }
     bytes += charge_for(sizes[index]);
     copy->filler = request->worker;
+    copy->put_in = context_.namespaces.of(request->worker);
     copy->was_sifted = !request->message.unless_saved->keys.empty();
     reservation.slot = copy->slot;
     allocations_.enter(copy, request->message.deadline,

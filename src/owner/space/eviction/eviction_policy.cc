@@ -87,7 +87,7 @@ void EvictionPolicy::keep_turn(SlotId slot) {
   ++turns_kept_[entry.space];
 }
 
-std::optional<SlotId> EvictionPolicy::next_victim(Time now) const {
+std::optional<SlotId> EvictionPolicy::first_listed(Time now) const {
   std::optional<SlotId> victim;
   std::pair<QuotaOrder::Rank, double> first;
   for (const auto& [group, values] : oldest_first_) {
@@ -98,8 +98,13 @@ std::optional<SlotId> EvictionPolicy::next_victim(Time now) const {
       first = place;
     }
   }
+  return victim;
+}
+
+std::optional<SlotId> EvictionPolicy::next_victim(Time now) const {
+  const std::optional<SlotId> victim = first_listed(now);
   const auto is_ahead = [&](const auto& kept) {
-    return quotas_.rank(kept.first).tier > first.first.tier;
+    return victim && quotas_.rank(kept.first).tier > quotas_.rank(namespace_of(*victim)).tier;
   };
   return std::ranges::any_of(turns_kept_, is_ahead) ? std::nullopt : victim;
 }

@@ -50,12 +50,14 @@ class EvictionPolicy {
   void keep_turn(SlotId slot);
   bool empty() const { return oldest_first_.empty(); }
   std::optional<SlotId> next_victim(Time now) const;
+  std::optional<SlotId> first_listed(Time now) const;  // The same, whoever keeps a turn.
   // The share of its retention. Victims have about one, if the plan fits and the owners are even.
   double used_up(SlotId slot, Time now) const;
   // For protocol::Room. New copies should go where the fleet's first tier makes way for them.
   double victim_age(Time now) const;
 
   QuotaOrder& quotas() { return quotas_; }
+  const QuotaOrder& quotas() const { return quotas_; }
   protocol::ReuseCounts take_counts();
   void follow(const protocol::RetentionPlan& plan, Time now);
   // How long LRU would keep a value, as last heard.

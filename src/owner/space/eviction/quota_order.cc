@@ -6,7 +6,15 @@
 
 namespace poolkv::owner {
 
-void QuotaOrder::follow(const protocol::QuotaPlan& plan, uint64_t own_pool_bytes, size_t replicas) {
+void QuotaOrder::follow(const protocol::QuotaPlan& plan, uint64_t own_pool_bytes, size_t replicas,
+                        Time now) {
+  if (!plan.is_known) {
+    if (!plan.uses.empty() && !has_quotas()) {
+      awaits_plan_until_ = now + kVictimKeepsTurn;
+    }
+    return;
+  }
+  awaits_plan_until_ = {};
   const auto pools = static_cast<double>(plan.pool_bytes);
   const auto copies = static_cast<double>(replicas);
   double reserved = 0;
@@ -42,7 +50,27 @@ int64_t QuotaOrder::held_here(protocol::NamespaceId space) const {
   return held != held_here_.end() ? held->second : 0;
 }
 
-QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
+void QuotaOrder::count_pending(protocol::NamespaceId space, int64_t bytes) {
+  if ((pending_here_[space] += bytes) == 0) {
+    pending_here_.erase(space);
+  }
+}
+
+QuotaOrder::Tier QuotaOrder::tier_to_come(protocol::NamespaceId space, int64_t more_bytes) const {
+  const auto pending = pending_here_.find(space);
+  return rank(space, more_bytes + (pending != pending_here_.end() ? pending->second : 0)).tier;
+}
+
+int64_t QuotaOrder::pending_ahead_of(protocol::NamespaceId space) const {
+  const Tier tier = rank(space).tier;
+  int64_t ahead = 0;
+  for (const auto& [other, bytes] : pending_here_) {
+    ahead += other != space && rank(other, bytes).tier > tier ? bytes : 0;
+  }
+  return ahead;
+}
+
+QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space, int64_t more_bytes) const {
   const auto account = accounts_.find(space);
   if (account == accounts_.end()) {
     return {without_quota_};
@@ -51,7 +79,7 @@ QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space) const {
   // A loss stands for nothing elsewhere, since only this pool may have had to make room.
   double bytes = known + std::max(gained, 0.0) * (values_per_copy_ - 1);
   // A plan lacks what was saved while it was on its way.
-  bytes = std::max(bytes, static_cast<double>(held_here(space)));
+  bytes = std::max(bytes, static_cast<double>(held_here(space))) + static_cast<double>(more_bytes);
   return bytes > quota ? Rank{Tier::kOverQuota, bytes / std::max(quota, 1.0)} : Rank{Tier::kLast};
 }
 
