@@ -16,9 +16,9 @@ class HardStops : public testing::Test {
 
   static Digest key(uint64_t number) { return {number << 54, number}; }
 
-  void put_more(uint64_t count, bool pin = false) {
+  void put_more(uint64_t count, bool pin = false, uint32_t size = kSize) {
     for (; count > 0; --count) {
-      protocol::Commit request = rig_.reserve(key(++last_), kSize).value();
+      protocol::Commit request = rig_.reserve(key(++last_), size).value();
       request.pin = pin;
       ASSERT_TRUE(rig_.call(0, request));
       rig_.pass(10ms);
@@ -120,7 +120,14 @@ INSTANTIATE_TEST_SUITE_P(AtAnyMoment, HardStopsAmidClaims, testing::Values(0, 60
 TEST_P(HardStopsAmidClaims, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom) {
   put_more(5 * kInAPool);
   write_nothing_more();
-  put_more(32);
+  put_more(3 * protocol::kMostClaims, /*pin=*/false, 4 * kKiB);
+  std::vector<Digest> unwritten;
+  for (const owner::Copy& copy : rig_.owner(0).copies().by_slot()) {
+    if (rig_.owner(0).copies().is_only_in_memory(copy.value.id)) {
+      unwritten.push_back(copy.value.key);
+    }
+  }
+  ASSERT_GT(unwritten.size(), 2 * protocol::kMostClaims) << "some must be claimed before any row";
   rig_.hold_checks(true);
   rig_.restart(0, {});
   rig_.restart(1, {});
@@ -131,10 +138,11 @@ TEST_P(HardStopsAmidClaims, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom
   rig_.hold_checks(false);
   rig_.pass(GetParam() * 1ms);
   ASSERT_GT(*rig_.owner(0).report(rig_.now()).unreclaimed_copies, 0);
-  ASSERT_EQ(rig_.drive(0).row_of(key(last_)), nullptr);
   stop_both();
   ASSERT_TRUE(both_go(30s));
-  expect_latest_on_both_disks(32);
+  EXPECT_TRUE(std::ranges::all_of(unwritten, [&](const Digest& saved) {
+    return rig_.drive(0).row_of(saved) != nullptr && rig_.drive(1).row_of(saved) != nullptr;
+  }));
 }
 
 TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMakeRoom) {
