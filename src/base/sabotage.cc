@@ -61,6 +61,8 @@ Safeguard named(std::string_view name) {
       {"check-disk-writer", Safeguard::kCheckDiskWriter},
       {"sign-no-stand-in", Safeguard::kSignNoStandIn},
       {"tell-of-unused-disk", Safeguard::kTellOfUnusedDisk},
+{"trust-disk-again", Safeguard::kTrustDiskAgain},
+{"keep-rows-of-pool", Safeguard::kKeepRowsOfPool},
       {"move-pins-on-disk", Safeguard::kMovePinsOnDisk},
       {"keep-moved-rows", Safeguard::kKeepMovedRows},
       {"doubt-failed-syncs", Safeguard::kDoubtFailedSyncs},

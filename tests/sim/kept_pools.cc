@@ -87,6 +87,15 @@ void Simulation::restart_with_pools() {
 void Simulation::restart_owners_in_turn() {
   std::set<WriteId> values;
   oracle_.for_each_record([&](const protocol::Record& record) { values.insert(record.value.id); });
+  for (OwnerProcess& owner : owners_) {
+    for (const owner::DiskCopy& copy : owner.core().copies().disk().by_row()) {
+      // A drive that has lost the write of a row hides that until the index is next read.
+      if (copy.is_saved() && oracle_.was_harmed_on_disk(owner.name(), copy.row.value) &&
+          !owner.drive()->keeps(copy.row.value.id)) {
+        values.erase(copy.row.value.id);
+      }
+    }
+  }
   oracle_.forbid_repairs(values);
   set_traffic(true);
   for (OwnerProcess& owner : owners_) {

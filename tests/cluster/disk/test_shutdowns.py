@@ -42,6 +42,22 @@ def test_disks_that_cannot_hold_their_pools_keep_the_pins_and_what_fits(
         assert not [event for event in events() if event["event"] == "loss"]
 
 
+def test_pins_that_fit_no_disk_hold_a_shutdown_and_outlast_a_forced_one(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "4MiB", owners=1, flags="--drain-timeout 1s")
+    (owner,) = fleet.owners
+    pins = {f"{number}": payload(number, 512 * KIB) for number in range(12)}
+    with owner.connect() as store:
+        for key, value in pins.items():
+            put_eventually(store, key, value, pin=True)
+    wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
+    os.kill(owner.pid, signal.SIGTERM)
+    wait_until(lambda: "staying beyond" in owner.log(), "it says why it stays")
+    os.kill(owner.pid, signal.SIGINT)
+    owner.exit_status()
+    boot([owner])
+    assert contents(owner, pins) == pins
+
+
 def test_heirs_that_are_stopped_before_they_join_write_their_pools_out(
     start_cluster: Start,
 ) -> None:

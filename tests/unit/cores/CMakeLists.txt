@@ -80,6 +80,8 @@ if(POOLKV_SABOTAGE)
                     DiskRestarts.WhatAFailedSync*)
   list(APPEND safeguards move-pins-on-disk keep-moved-rows read-back-for-others shed-unwritten)
   list(APPEND tests *.MovesPinsAtOnce* *.CostsNoPin* HardStops.*CouldNotRead *.DisksThatAreAllFull*)
+  list(APPEND safeguards trust-disk-again keep-rows-of-pool)
+  list(APPEND tests DiskRestarts.WhatAFailedSync* *.ADiskInDoubtKeeps*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -484,6 +484,19 @@ TEST_F(DiskTier, ACopyOnABadSectorIsWrittenAgainFromAnotherHolder) {
   EXPECT_EQ(report().disowned_copies, 0);
 }
 
+TEST_F(DiskTier, AValueOnBadSectorsIsAwaitedUntilASaveReplacesIt) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).spoil_sector(value_of(1).id);
+  rig_.drive(1).spoil_sector(value_of(1).id);
+  rig_.pass(30s);
+  EXPECT_EQ(ask(0, request(1)), Status::kRetry);
+  EXPECT_EQ(count_readable(), last_ - 1);
+
+  EXPECT_TRUE(put(1, /*pin=*/false, /*if_absent=*/true) == Outcome::kApplied ||
+              put(1, /*pin=*/false, /*if_absent=*/true) == Outcome::kApplied);
+  EXPECT_TRUE(has(1));
+}
+
 TEST_F(DiskTier, CopiesOnADiskThatHangsDoNotCount) {
   put_more(2 * kInAPool);
   rig_.drive(0).set_hanging(true);

@@ -181,7 +181,8 @@ void Reclaimer::take_some_rows() {
       continue;
     }
     // Whatever the disk has forgotten, a value that this run holds has not ended.
-    if (drops && !copies_.holds(copy->row.value.id) && !is_unchecked_in_pool(copy->row.value)) {
+    const bool is_in_pool = copies_.holds(copy->row.value.id) || is_unchecked_in_pool(copy->row.value);
+    if (drops && !(is_in_pool && enforced(Safeguard::kKeepRowsOfPool))) {
       disk_.end(*copy);
     } else if (must_wait) {
       continue;
