@@ -8,6 +8,8 @@ slowly, and 30 to 35 when none opened.
 **Fix.** At first such an heir only left a vacancy, so the last holder still ended the value. Now it hands its place in
 the record back to its predecessor, which is awaited, and claims it again when the disk has been read. It does so only
 for a copy that it inherited from a run that used its disk. Repair floods no pool with such values.
+The simulator then showed an heir that ended its wait while a copy was on its way back. Now it waits for those answers,
+and the leader ceases to call its shard whole with the very entry.
 
 The same mistake let an owner with a bad disk end a value whose sound holder was silent, since only live holders and
 announced restarts counted as keeping their copies. Now every holder does whose pool or disk outlasts it.

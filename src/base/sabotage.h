@@ -125,7 +125,7 @@ enum class Safeguard {
   kMovePinsOnDisk,     // Small pins make way for a large one,
   kKeepMovedRows,      // and keep their rows until the new ones are durable.
   kDoubtFailedSyncs,   // What a failed sync has covered is read back.
-  kTrustDiskAgain,  // The disk is then as good as before.
+  kTrustDiskAgain,     // The disk is then as good as before.
   // Which copies count.
   kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
   kEndOnlyMismatches,   // or gives an error.
@@ -145,7 +145,7 @@ enum class Safeguard {
   kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,
   kDoubtOldDisk,         // or not by the last run.
   kKeepDoubt,            // No restart ends that doubt.
-  kKeepRowsOfPool,  // It costs no row of a value that the pool has kept.
+  kKeepRowsOfPool,       // It costs no row of a value that the pool has kept.
   kAwaitUnreadDisk,      // A disk that cannot be read may still have last copies,
   kAwaitBesideStandIn,   // even while another is used in its place.
   kCheckDiskWriter,      // Only the disk of an awaited run ends that wait,

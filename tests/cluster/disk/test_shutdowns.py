@@ -42,9 +42,13 @@ def test_disks_that_cannot_hold_their_pools_keep_the_pins_and_what_fits(
         assert not [event for event in events() if event["event"] == "loss"]
 
 
-def test_pins_that_fit_no_disk_hold_a_shutdown_and_outlast_a_forced_one(start_cluster: Start) -> None:
+def test_pins_that_fit_no_disk_hold_a_shutdown_and_outlast_a_forced_one(
+    start_cluster: Start,
+) -> None:
     fleet = start_with_disks(start_cluster, "4MiB", owners=1, flags="--drain-timeout 1s")
     (owner,) = fleet.owners
+    owner.restart()  # So that it has a log of its own.
+    wait_until(owner.is_ready, "it has joined")
     pins = {f"{number}": payload(number, 512 * KIB) for number in range(12)}
     with owner.connect() as store:
         for key, value in pins.items():

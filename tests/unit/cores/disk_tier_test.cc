@@ -489,7 +489,7 @@ TEST_F(DiskTier, AValueOnBadSectorsIsAwaitedUntilASaveReplacesIt) {
   rig_.drive(0).spoil_sector(value_of(1).id);
   rig_.drive(1).spoil_sector(value_of(1).id);
   rig_.pass(30s);
-  EXPECT_EQ(ask(0, request(1)), Status::kRetry);
+  EXPECT_EQ(ask(0, request(1)), Status::kNoSource);
   EXPECT_EQ(count_readable(), last_ - 1);
 
   EXPECT_TRUE(put(1, /*pin=*/false, /*if_absent=*/true) == Outcome::kApplied ||

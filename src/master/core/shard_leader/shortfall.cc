@@ -62,6 +62,10 @@ uint64_t Shortfall::unusable_copies() const {
 }
 
 void Shortfall::on_record_changed(const Digest& key) {
+  if (!state_.roster().awaited->empty() &&
+      state_.roster().is_degraded(state_.records().find(key)->holders)) {
+    whole_under_.reset();  // At once, since an heir would give its predecessor up on that word.
+  }
   if (!is_lap_owed_ && zones_.has_zones()) {
     const protocol::Holders& holders = state_.records().find(key)->holders;
     is_lap_owed_ = zones_.is_in_one_zone(holders) || zones_.could_be_wider(holders);

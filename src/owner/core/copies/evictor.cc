@@ -6,6 +6,7 @@
 namespace poolkv::owner {
 
 bool Evictor::poll(DiskTrouble disk) {
+  settle_hand_backs();
   if (copies_.has_cleared()) {
     return false;  // Their room goes first.
   }
@@ -63,8 +64,20 @@ void Evictor::ask_shard(Copy& victim, DiskTrouble disk) {
       policy.last_used(victim.slot) <= disk.missed_until && enforced(Safeguard::kSpareSoundCopies);
   const bool hands_back =
       disk.is_unread && victim.is_inherited && enforced(Safeguard::kHandBackCopies);
+  if (hands_back) {
+    handed_back_[value.id] = shard;
+  }
   links_.send_lazily(shard, protocol::Evict{value.key, value.id, policy.pack_last_use(victim.slot),
                                             context_.self, is_cold, spares_others, hands_back});
+}
+
+// However one has ended, its record may name a predecessor again.
+void Evictor::settle_hand_backs() {
+  std::erase_if(handed_back_, [&](const auto& entry) {
+    const Copy* copy = copies_.peek(entry.first);
+    links_.forget_wholeness(entry.second);
+    return copy == nullptr || !copy->evicting;
+  });
 }
 
 void Evictor::on_moved(const Move& move) {

@@ -24,6 +24,8 @@ class Evictor {
   bool poll(DiskTrouble disk);
   // Evicts the value, unless this owner's disk may have it.
   void shed(WriteId value, DiskTrouble disk);
+  // Whether an eviction is under way that would give a copy's place back to a predecessor.
+  bool is_handing_back() const { return !handed_back_.empty(); }
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
@@ -33,12 +35,14 @@ class Evictor {
   void on_cut_off(GroupId shard);
 
  private:
+  void settle_hand_backs();
   void ask_shard(Copy& victim, DiskTrouble disk);
 
   Context& context_;
   MasterLinks& links_;
   Copies& copies_;
   std::set<WriteId> asked_;
+  std::map<WriteId, GroupId> handed_back_;
   // An eviction rides with other traffic, unless its room is wanted before it is done.
   std::map<WriteId, GroupId> unhurried_;
   std::map<SlotId, Hold> moving_;

@@ -11,7 +11,8 @@ constexpr size_t kRowsReadBackAtOnce = 8;
 }  // namespace
 
 void UnsyncedWrites::on_synced(DiskResult result) {
-  has_failed_ = result != DiskResult::kDone || (has_failed_ && !enforced(Safeguard::kTrustDiskAgain));
+  has_failed_ =
+      result != DiskResult::kDone || (has_failed_ && !enforced(Safeguard::kTrustDiskAgain));
   if (has_failed_ && enforced(Safeguard::kDoubtFailedSyncs)) {
     for (Rows* rows : {&written_, &covered_, &due_}) {
       doubted_.merge(std::exchange(*rows, {}));

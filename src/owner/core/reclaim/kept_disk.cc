@@ -196,7 +196,8 @@ protocol::UnusedDisk KeptDisk::unused_disk() const {
 void KeptDisk::review() {
   const bool is_held_up = asks_for_order_at_ != Time::max() || is_unread() ||
                           (context_.now >= usable_by_ && !tier_.is_working());
-  if (pool().awaited.empty() || (is_held_up && links_.shards_never_whole() == 0) ||
+  if (pool().awaited.empty() ||
+      (is_held_up && !is_handing_back_ && links_.shards_never_whole() == 0) ||
       (is_unread() && !enforced(Safeguard::kAwaitUnreadDisk))) {
     awaits_unread_disk_ = false;
     verdict_ = Verdict::kDrop;

@@ -32,9 +32,12 @@ class KeptDisk {
   void poll();
 
   Verdict verdict() const { return verdict_; }
-  // Whether the predecessors may have left copies on a disk that this run has not read.
-  bool awaits_unread_disk() const { return awaits_unread_disk_; }
-  // Whether that disk may also have the copies that the pool has kept.
+  // Whether no record can come to depend on a predecessor but for the rows that were found.
+  bool is_settled() const {
+    return verdict_ != Verdict::kPending && !awaits_unread_disk_ && !is_handing_back_;
+  }
+  void set_handing_back(bool is_any) { is_handing_back_ = is_any; }  // See Evictor.
+  // Whether a disk that is still unread may have the copies that the pool has kept.
   bool may_have_kept_pool() const;
   protocol::UnusedDisk unused_disk() const;
   bool awaits_order() const {
@@ -89,6 +92,8 @@ class KeptDisk {
 
   Ticker reviews_{25ms};
   Verdict verdict_;
+  bool is_handing_back_ = false;
+  // The predecessors may have left copies on a disk that this run has not read.
   bool awaits_unread_disk_ = context_.drive != nullptr;
   std::optional<protocol::UnusedDisk> sought_;  // Known once this run has registered.
   bool is_vouched_for_ = false;

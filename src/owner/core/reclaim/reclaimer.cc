@@ -90,8 +90,7 @@ bool Reclaimer::is_over() const {
   if (is_over_) {
     return true;
   }
-  return has_begun_ && kept_disk_.verdict() != KeptDisk::Verdict::kPending &&
-         !kept_disk_.awaits_unread_disk() &&
+  return has_begun_ && kept_disk_.is_settled() &&
          unreclaimed() == (enforced(Safeguard::kAwaitLastClaim) ? 0 : claimed_.size());
 }
 
@@ -181,7 +180,8 @@ void Reclaimer::take_some_rows() {
       continue;
     }
     // Whatever the disk has forgotten, a value that this run holds has not ended.
-    const bool is_in_pool = copies_.holds(copy->row.value.id) || is_unchecked_in_pool(copy->row.value);
+    const bool is_in_pool =
+        copies_.holds(copy->row.value.id) || is_unchecked_in_pool(copy->row.value);
     if (drops && !(is_in_pool && enforced(Safeguard::kKeepRowsOfPool))) {
       disk_.end(*copy);
     } else if (must_wait) {
@@ -221,7 +221,8 @@ bool Reclaimer::is_unchecked_in_pool(const protocol::Value& value) const {
 
 bool Reclaimer::is_undecided(WriteId value) const {
   const Copy* copy = copies_.peek(value);
-  return claimed_.contains(value) || (copy != nullptr && copy->role == Role::kPending);
+  return claimed_.contains(value) ||
+         (copy != nullptr && (copy->role == Role::kPending || copy->evicting));
 }
 
 }  // namespace poolkv::owner
