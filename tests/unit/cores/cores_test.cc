@@ -308,7 +308,8 @@ TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
     for (Duration passed{}; passed < 1s; passed += 10ms) {
       commands += proposals.flush(rig.now() + passed, spare_bytes);
     }
-    return commands * encode(Command(), kNewestFormat).size() / (16 * kKiB);
+    // To the nearest, since the marks and the salt take room too.
+    return (commands * encode(Command(), kNewestFormat).size() + 8 * kKiB) / (16 * kKiB);
   };
   EXPECT_EQ(entries_under_way(true), 8);
   EXPECT_EQ(entries_under_way(false), 2);
