@@ -281,7 +281,7 @@ Situation Leader::situation(Time now) const {
           .lagging_replicas = lagging_replicas_,
           .elected = elected_,
           .poor_reach_since = poor_reach_since_,
-          .short_reach_since = short_reach_since_,
+          .lacks_a_few_callers = short_reach_.unseats_leader(),
           .is_serving = phase_ == Phase::kServing,
           .now = now};
 }
@@ -305,14 +305,15 @@ void Leader::compare_reach(Time now) {
   const uint32_t usual = usual_reach(situation(now));
   for (auto& [master, follower] : followers_) {
     Candidacy& candidacy = follower.candidacy;
-    keep_since(candidacy.short_reach_since, candidacy.reach < usual, now);
-    if (!is_good_reach(candidacy.reach, best) ||
-        now >= candidacy.short_reach_since.value_or(now) + kShortReachOfTargetFor) {
+    // A far poorer reach bars it anyway, and should not go on doing so once it is over.
+    const bool is_good = is_good_reach(candidacy.reach, best);
+    candidacy.short_reach.on_tick(is_good && candidacy.reach < usual);
+    if (!is_good || candidacy.short_reach.bars_target()) {
       candidacy.lacked_reach_at = now;
     }
   }
   keep_since(poor_reach_since_, is_poor_reach(context_.reach, best), now);
-  keep_since(short_reach_since_, context_.reach < usual && !context_.is_short_of_cores(now), now);
+  short_reach_.on_tick(context_.reach < usual && !context_.is_short_of_cores(now));
 }
 
 // The target's election overrides the followers' promises, however late it comes. So the lease

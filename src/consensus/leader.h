@@ -71,7 +71,7 @@ class Leader {
   std::optional<MasterId> transfer_target_;
   std::optional<RaftMessage> take_over_;
   std::optional<Time> poor_reach_since_;
-  std::optional<Time> short_reach_since_;
+  ShortReach short_reach_;
   std::optional<Time> late_since_;
   Time could_write_;   // When its own disk last worked,
   Time could_commit_;  // and those of a quorum that it is in touch with.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "consensus/leadership/reach.h"
 #include "consensus/messages.h"
 
 namespace poolkv::consensus {
@@ -41,7 +42,7 @@ struct Candidacy {
   bool is_backed = false;
   std::optional<Time> would_lead_since;
   uint32_t reach = 0;
-  std::optional<Time> short_reach_since;
+  ShortReach short_reach;
   std::optional<Time> lacked_reach_at;  // Last.
   std::optional<Time> trailed_at;       // When a promise of it last came long after the quorum's.
   std::vector<MasterId> lagging_replicas;

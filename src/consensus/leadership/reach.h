@@ -3,9 +3,10 @@
 // reach is compared with the best of its group. With no callers, or an even split, all are equal.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
-#include "base/clock.h"
+#include "consensus/timing.h"
 
 namespace poolkv::consensus {
 
@@ -20,7 +21,7 @@ constexpr uint32_t weigh_reach(uint32_t callers, bool is_in_step_with_root) {
 inline constexpr Duration kPoorReachFor = 1500ms;
 
 // A leader goes when a quarter of the callers would gain. A new leader costs all of them their
-// grants, so for fewer it waits much longer: see kShortReachFor.
+// grants, so for fewer it waits much longer: see ShortReach.
 constexpr bool is_poor_reach(uint64_t reach, uint64_t best) {
   return best > 0 && 4 * reach <= 3 * best;
 }
@@ -30,11 +31,25 @@ constexpr bool is_good_reach(uint64_t reach, uint64_t best) {
   return 10 * reach >= 9 * best;
 }
 
-// A master also gives way if it lacks any caller for this long, while most voters reach more. So a
-// caller is served while it is cut off from a minority, and no bad host heaps all groups on one
-// master.
-inline constexpr Duration kShortReachFor = 25s;
-// It gets no group back meanwhile. This is less than a target's probation.
-inline constexpr Duration kShortReachOfTargetFor = 750ms;
+// A master also gives way if it long lacks any caller, while most voters reach more. So a caller is
+// served while it is cut off from a minority, and no bad host heaps all groups on one master.
+// Counts differ for a moment whenever any caller comes or goes, so no break starts the wait anew.
+class ShortReach {
+ public:
+  void on_tick(bool is_short) {
+    lasted_ =
+        std::clamp<Duration>(lasted_ + (is_short ? kTick : -kRecovery * kTick), 0s, kOfLeader + 1s);
+  }
+
+  bool unseats_leader() const { return lasted_ >= kOfLeader; }
+  bool bars_target() const { return lasted_ >= kOfTarget; }
+
+ private:
+  static constexpr Duration kOfLeader = 25s;
+  static constexpr Duration kOfTarget = 750ms;  // Less than its probation.
+  static constexpr int kRecovery = 3;
+
+  Duration lasted_{};
+};
 
 }  // namespace poolkv::consensus

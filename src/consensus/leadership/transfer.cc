@@ -64,10 +64,6 @@ bool is_unreached(const Situation& at) {
   return at.poor_reach_since && at.now >= *at.poor_reach_since + kPoorReachFor;
 }
 
-bool lacks_a_few_callers(const Situation& at) {
-  return at.short_reach_since && at.now >= *at.short_reach_since + kShortReachFor;
-}
-
 // A master that is short of cores may really be cut off as well, and nothing else would ever take
 // its groups away.
 bool must_go(const Situation& at) {
@@ -91,7 +87,7 @@ bool is_worse_than_most(const Situation& at) {
   }
   // Mere overwork would follow the groups to their next leader.
   const bool is_cut_off = is_unreached(at) && !at.context.keeps_callers_waiting;
-  return (at.context.fitness.is_starved() || is_cut_off || lacks_a_few_callers(at) || at.is_late) &&
+  return (at.context.fitness.is_starved() || is_cut_off || at.lacks_a_few_callers || at.is_late) &&
          2 * steady > answering;
 }
 
@@ -194,7 +190,7 @@ std::string_view trouble_of(const Situation& at) {
   if (at.is_late) {
     return "it hears the other masters too late; check its machine and its network";
   }
-  if (!is_unreached(at) && !lacks_a_few_callers(at)) {
+  if (!is_unreached(at) && !at.lacks_a_few_callers) {
     return {};
   }
   return at.context.hears_root

@@ -16,7 +16,7 @@ struct Situation {
   const LaggingReplicas& lagging_replicas;
   Time elected;
   std::optional<Time> poor_reach_since;
-  std::optional<Time> short_reach_since;
+  bool lacks_a_few_callers = false;
   bool is_late = false;  // Promises go on coming, but too late for a lease.
   bool is_serving = false;
   bool is_blocked = false;  // It has its lease, but stalled disks keep it from committing.

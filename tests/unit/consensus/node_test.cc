@@ -281,6 +281,18 @@ TEST_F(NodeTest, ALeaderGivesWayInTheEndThoughOnlyOneCallerCannotReachIt) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, ItDoesSoThoughAnotherCallerComesAndGoes) {
+  fleet_->set_writing(false);
+  machine(0).reach = machine(2).reach = 600;
+  for (int restart = 0; restart < 30; ++restart) {
+    machine(1).reach = 600;
+    fleet_->run(100ms);
+    machine(1).reach = 599;
+    fleet_->run(3s);
+    EXPECT_TRUE(restart < 12 || fleet_->status(1).leads == 0);
+  }
+}
+
 TEST_F(NodeTest, ACallerThatReachesOnlyOneMasterDoesNotHeapTheGroupsThere) {
   fleet_->set_writing(false);
   const uint64_t terms = fleet_->total(&Counters::terms_led);
