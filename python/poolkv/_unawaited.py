@@ -1,4 +1,4 @@
-"""Cancels a call with the tasks that have yet to await it: its maker, and those it is handed to.
+"""Cancels a call with the task that has yet to await it: its maker, or one that it is handed to.
 
 A call starts when it is made. Nothing tells it of a cancellation that comes before its `await`, and
 yet the caller sees one, and reuses the buffers. asyncio has no callback that is sure to come before
@@ -11,6 +11,7 @@ import asyncio
 import gc
 from collections import deque
 from collections.abc import Callable, Iterator
+from inspect import CORO_CREATED, getcoroutinestate
 from types import CellType, CoroutineType
 from typing import Any
 from weakref import WeakSet, WeakValueDictionary, ref
@@ -26,13 +27,23 @@ class _Loan:
 
     def __init__(self, pending: Pending[Any], abandon: Callable[[Pending[Any]], None]) -> None:
         self.pending = pending
-        self.abandon = abandon
+        self.loop = asyncio.get_running_loop()
+        self._abandon = abandon
         self.holders: WeakSet[_Holder] = WeakSet()
 
     def tie_to(self, task: asyncio.Task[Any]) -> None:
-        holder = task.cancel if isinstance(task.cancel, _Holder) else _Holder(task)
-        holder.loans.add(self)
-        self.holders.add(holder)
+        if task.get_coro() is self.pending:
+            self.untie()  # Its own task tells it of a cancellation, even before that has started.
+        elif task._must_cancel:  # type: ignore[attr-defined]
+            self.end()  # As after a Ctrl-C. The task hears of it at its next `await`.
+        else:
+            holder = task.cancel if isinstance(task.cancel, _Holder) else _Holder(task)
+            self.holders.add(holder)
+            holder.take(self)
+
+    def end(self) -> None:
+        self._abandon(self.pending)
+        self.untie()
 
     def untie(self) -> None:
         _unawaited.pop(id(self.pending), None)
@@ -46,6 +57,8 @@ class _Holder:
     def __init__(self, task: asyncio.Task[Any]) -> None:
         self.task = ref(task)
         self.loans: set[_Loan] = set()
+        self._loop = task.get_loop()
+        self._is_following = False
         _call_first(task, self._on_task_done)
         task.cancel = self  # type: ignore[method-assign]
 
@@ -53,51 +66,57 @@ class _Holder:
         task = self.task()
         if task is None or not type(task).cancel(task, msg):
             return False
-        self._end_loans(task)
+        self._end_loans()
         return True
 
-    def _end_loans(self, task: asyncio.Task[Any]) -> None:
-        if not self.loans:
+    def take(self, loan: _Loan) -> None:
+        self.loans.add(loan)
+        if not self._is_following:
+            self._loop.call_soon(self._after_step)
+            self._is_following = True
+
+    def _after_step(self, _awaited: object = None) -> None:
+        """And so before the first step of any task that it has made."""
+        for loan in [each for each in self.loans if each.pending.done()]:
+            loan.untie()  # A task that polls its calls would keep them all.
+        _hand_over(self._loop, self.loans)
+        task = self.task()
+        self._is_following = bool(self.loans and task and not task.done())
+        if not self._is_following:
             return
-        # As by `shield`. Such a call is told by its own task, even before that has started.
-        tasks_themselves = {id(each.get_coro()) for each in asyncio.all_tasks(task.get_loop())}
+        if awaited := getattr(task, "_fut_waiter", None):
+            awaited.add_done_callback(self._after_step)
+        else:
+            self._loop.call_soon(self._after_step)
+
+    def _end_loans(self) -> None:
+        _hand_over(self._loop, self.loans)
         for loan in list(self.loans):
-            if id(loan.pending) not in tasks_themselves:
-                loan.abandon(loan.pending)
-            loan.untie()
+            loan.end()
 
     def _on_task_done(self, done: asyncio.Future[Any]) -> None:
         # A `cancel` that was bound earlier, as for `call_later`, passes us by. Whoever wakes next
         # may look at other tasks too, ahead of their callbacks.
         if done.cancelled():
-            for holder in {each for loan in _all_loans() for each in loan.holders}:
-                task = holder.task()
-                if task and task.get_loop() is done.get_loop() and task.cancelled():
-                    holder._end_loans(task)
+            loans = (each for each in _all_loans() if each.loop is self._loop)
+            for holder in {each for loan in loans for each in loan.holders}:
+                if (task := holder.task()) and task.cancelled():
+                    holder._end_loans()
         self.loans.clear()
 
 
-class _Turn(list[_Loan]):
-    """Those that one task has made in one step."""
-
-
 _unawaited: WeakValueDictionary[int, _Loan] = WeakValueDictionary()  # By the call's identity.
-_turns: WeakValueDictionary[tuple[object, object], _Turn] = WeakValueDictionary()
 
 
 def on_made(pending: Pending[Any], abandon: Callable[[Pending[Any]], None]) -> None:
     try:
-        loop = asyncio.get_running_loop()
-    except RuntimeError:
+        loan = _unawaited[id(pending)] = _Loan(pending, abandon)
+    except RuntimeError:  # No loop is running.
         return
-    maker = asyncio.current_task()
-    if (turn := _turns.get((loop, maker))) is None:
-        turn = _turns[loop, maker] = _Turn()
-        loop.call_soon(_tie_to_new_tasks, loop, maker, turn)  # Before their first steps.
-    turn.append(loan := _Loan(pending, abandon))
-    _unawaited[id(pending)] = loan
-    if maker is not None:
+    if maker := asyncio.current_task():
         loan.tie_to(maker)
+    else:
+        loan.loop.call_soon(_hand_over, loan.loop, {loan})
 
 
 def on_awaited(pending: Pending[Any]) -> None:
@@ -110,27 +129,29 @@ def _all_loans() -> list[_Loan]:
     return [loan for each in _unawaited.valuerefs() if (loan := each())]
 
 
-def _tie_to_new_tasks(loop: asyncio.AbstractEventLoop, maker: object, turn: _Turn) -> None:
-    del _turns[loop, maker]
-    if not any(id(loan.pending) in _unawaited for loan in turn):
+def _hand_over(loop: asyncio.AbstractEventLoop, loans: set[_Loan]) -> None:
+    """Moves those that new tasks have been given out of `loans`, and to these tasks."""
+    given = [
+        (loan, task)
+        for task in (asyncio.all_tasks(loop) if loans else ())
+        for loan in loans.intersection(_loans_of_new(task))
+        if task.cancel not in loan.holders
+    ]
+    for loan, task in given:
+        loan.tie_to(task)
+        loans.discard(loan)
+
+
+def _loans_of_new(task: asyncio.Task[Any]) -> Iterator[_Loan]:
+    coroutine = task.get_coro()
+    if isinstance(coroutine, CoroutineType) and getcoroutinestate(coroutine) != CORO_CREATED:
         return
-    for loan in {each for holder in turn[0].holders for each in holder.loans}:
-        if loan.pending.done():  # A task that polls its calls would keep them all.
-            loan.untie()
-    for task in asyncio.all_tasks(loop):
-        coroutine = task.get_coro()
-        if isinstance(coroutine, CoroutineType) and not coroutine.cr_suspended:
-            for loan in _loans_in(coroutine):
-                loan.tie_to(task)
-
-
-def _loans_in(coroutine: object) -> Iterator[_Loan]:
-    carriers = [coroutine]
-    for _ in range(_MOST_STEPS):
-        held = {id(each): each for each in gc.get_referents(*carriers)}
+    held: dict[int, object] = {id(coroutine): coroutine}
+    for steps_left in range(_MOST_STEPS, -1, -1):
         calls = (number for number, each in held.items() if type(each) is Pending)
         yield from filter(None, map(_unawaited.get, calls))
-        carriers = [each for each in held.values() if issubclass(type(each), _CARRIERS)]
+        carriers = (each for each in held.values() if issubclass(type(each), _CARRIERS))
+        held = {id(each): each for each in gc.get_referents(*carriers)} if steps_left else {}
 
 
 def _call_first(task: asyncio.Task[Any], callback: Callable[[asyncio.Future[Any]], None]) -> None:

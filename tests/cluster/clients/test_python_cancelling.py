@@ -195,23 +195,80 @@ def test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused(
     assert [read(elsewhere, name) for name in buffers] == [None] * len(buffers)
 
 
-def test_a_timeout_ends_the_calls_that_its_task_has_yet_to_await(cluster, store, key):
-    buffers = {f"{key} {number}": bytearray(b"given") for number in range(3)}
+async def in_turn(calls):
+    for call in calls:
+        await call
 
-    async def time_out_and_reuse(queue):
+
+async def under_a_timeout(make):
+    async with asyncio.timeout(0.01):
+        await in_turn(make())
+
+
+async def after_a_ctrl_c(make):
+    asyncio.current_task().cancel()  # As `asyncio.run` does, while the task computes.
+    await in_turn(make())
+
+
+async def handed_on_later(make):
+    async def hand_on(calls):
+        await asyncio.sleep(0.01)
+        await asyncio.sleep(0)
+        await asyncio.wait_for(in_turn(calls["all"]), 0.01)
+
+    await asyncio.create_task(hand_on({"all": make()}))
+
+
+async def as_completed_under_a_timeout(make):
+    await under_a_timeout(lambda: asyncio.as_completed(make()))
+
+
+@pytest.mark.parametrize(
+    "cancelled",
+    [
+        under_a_timeout,
+        after_a_ctrl_c,
+        handed_on_later,
+        pytest.param(as_completed_under_a_timeout, marks=known_bug("K15")),
+    ],
+)
+def test_a_cancellation_ends_the_calls_that_its_task_has_yet_to_await(
+    cluster, store, key, cancelled
+):
+    buffers, calls = {f"{key} {number}": bytearray(b"given") for number in range(3)}, []
+
+    async def cancel_and_reuse(queue):
+        def make():
+            calls.extend(queue.put(*item, timeout=None) for item in buffers.items())
+            return calls
+
         with cluster.owners[0].paused():
-            with suppress(TimeoutError):
-                async with asyncio.timeout(0.01):
-                    calls = [queue.put(*item, timeout=None) for item in buffers.items()]
-                    for call in calls:
-                        await call
+            with suppress(asyncio.CancelledError, TimeoutError):
+                await cancelled(make)
             for buffer in buffers.values():
                 buffer[:] = b"later"
         await asyncio.gather(*calls, return_exceptions=True)
 
     with store.queue() as queue:
-        asyncio.run(time_out_and_reuse(queue))
-    assert [read(store, name) for name in buffers] == [None] * len(buffers)
+        asyncio.run(cancel_and_reuse(queue))
+    with promise():
+        assert [read(store, name) for name in buffers] == [None] * len(buffers)
+
+
+def test_a_shielded_task_finishes_the_calls_that_it_was_given(cluster, store, key):
+    names = [f"{key} {number}" for number in range(3)]
+
+    async def time_out(queue):
+        with cluster.owners[0].paused(), suppress(TimeoutError):
+            calls = [queue.put(name, b"given", timeout=None) for name in names]
+            job = asyncio.create_task(in_turn(calls))
+            async with asyncio.timeout(0.01):
+                await asyncio.shield(job)
+        await job
+
+    with store.queue() as queue:
+        asyncio.run(time_out(queue))
+    assert [read(store, name) for name in names] == [b"given"] * len(names)
 
 
 def test_a_shielded_call_outlives_its_makers_cancellation(cluster, store, key):
