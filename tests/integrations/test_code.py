@@ -35,3 +35,8 @@ def test_a_patch_or_a_plugin_changes_it_and_the_place_of_the_install_does_not(tm
     plain = digest_of(tmp_path / "here", _ENGINE)
     assert digest_of(tmp_path / "there", _ENGINE | {"engine/ops/rotate.pyc": "1"}) == plain
     assert digest_of(tmp_path / "patched", _ENGINE | change) != plain
+
+
+def test_code_that_is_replaced_after_its_import_passes_for_no_other(tmp_path):
+    replaces_itself = {"engine/__init__.py": "import time; time.sleep(0.1); open(__file__, 'w')"}
+    assert digest_of(tmp_path / "old", _ENGINE | replaces_itself) != digest_of(tmp_path, _ENGINE)

@@ -65,8 +65,9 @@ def test_a_variable_that_only_a_kernel_reads_parts_engines(start, monkeypatch):
     start(0).run(TOKENS)
     monkeypatch.setenv("MINIMAX_PORT_8000_TCP_ADDR", "a service of Kubernetes")
     assert start(3).run(TOKENS) == ALL
-    monkeypatch.setenv("FLA_TRIL_PRECISION", "tf32")
-    assert start(3).run(TOKENS) == 0
+    for name in ("FLA_TRIL_PRECISION", "VLLM_SOME_PLUGINS_SWITCH"):
+        monkeypatch.setenv(name, "tf32")
+        assert start(3).run(TOKENS) == 0
 
 
 def test_a_plugin_parts_engines(start, monkeypatch):

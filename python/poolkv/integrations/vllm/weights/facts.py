@@ -137,7 +137,7 @@ _HUB_SOURCE = ("_commit_hash", "_name_or_path")
 # Others are credentials, or belong to its logs and its API.
 _VARIABLES_NOT_IN_KEYS = re.compile(
     r"_(DIR|HOME|HOST|HOSTNAME|IPS?|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
-    r"|^VLLM_(BUILD|DP|EC|NIXL|P2P|PROCESS_NAME|RAY)_|MOONCAKE_|_NIC_|_OMP_THREADS_|^RAY_"
+    r"|^VLLM_(BUILD|DIST|DP|EC|NIXL|P2P|PROCESS_NAME|RAY)_|MOONCAKE_|_NIC_|_OMP_THREADS_|^RAY_"
     r"|_SERVICE_PORT_|_PORT_\d"  # Kubernetes sets these for each service, whatever it is called.
     r"|_(API|ACCESS)_KEY|_SECRET|_PASSWORD"
     r"|^VLLM_(CONFIGURE_LOGGING|DISABLE_LOG_LOGO|IMAGE_TAG|LOG_\w+|USAGE_SOURCE)$"
@@ -237,7 +237,7 @@ def worker_facts(worker: Any) -> object:
     variables = {
         name: each
         for name, each in os.environ.items()
-        if name in listed or UNLISTED_VARIABLES.match(name)
+        if name in listed or UNLISTED_VARIABLES.match(name) or _may_be_a_plugins(name)
         if not _VARIABLES_NOT_IN_KEYS.search(name)
     }
     return {
@@ -247,6 +247,10 @@ def worker_facts(worker: Any) -> object:
         "variables": variables,
         "device": device_facts(worker.device),
     }
+
+
+def _may_be_a_plugins(variable: str) -> bool:
+    return variable.startswith("VLLM_") and variable not in vllm.envs.environment_variables
 
 
 def device_facts(device: torch.device) -> object:
