@@ -48,3 +48,9 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 
 `test_a_request_costs_what_a_real_owners_does[copies]` once missed its 25% by 0.4. It added real hosts' local hits only with views, so with copies it compared 22
 probes with 25. And 4 s of random chains gave from 24.6 to 28.6. It now counts those hits, and draws for 20 s. The benchmark's frames stay a fifth above real owners'.
+
+## An owner that ended without a word
+
+Once, on a very busy machine, a paused owner of `test_an_owner_that_has_called_on_a_backup_does_not_stop_the_good_masters`
+was found dead. Neither its log nor the kernel's had anything, and 50 more runs passed. It is not traced. One guess is a
+signal that was meant for an earlier process with its number: `Node.kill` goes by the number alone.

@@ -1,6 +1,7 @@
 """No disk gives a value that has ended, or another value's bytes. See journal/disk-restarts.md."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -44,6 +45,11 @@ def restore(folders: list[Path]) -> None:
         shutil.move(f"{folder}.backup", folder)
 
 
+def lose_witness_records(fleet: Cluster) -> None:
+    for file in fleet.dir.glob("*.witness?"):
+        file.unlink()
+
+
 @pytest.fixture
 def fleet(start_cluster: Start) -> Cluster:
     """Every node has a backup from before a value was deleted, and another overwritten."""
@@ -75,8 +81,14 @@ def test_disks_that_were_closed_keep_a_backup_of_the_masters_from_electing(fleet
 
 def test_disks_that_have_forgotten_as_much_as_the_masters_give_nothing(fleet: Cluster) -> None:
     nodes = fleet.owners + fleet.masters
+    time.sleep(2)  # Nothing shows when an owner has written its witness record.
     cut_power(fleet, nodes)
     restore([fleet.masters[0].data_dir, *(owner.disk for owner in fleet.owners)])
+    boot(nodes)
+    assert_none_elects(*fleet.masters)  # K17: nobody is even asked for `reclaim-disks`.
+
+    cut_power(fleet, nodes)
+    lose_witness_records(fleet)
     boot(nodes)
     await_call_for_order(fleet)
     for key in KEYS:
@@ -93,6 +105,7 @@ def test_disks_that_open_too_late_to_object_to_a_backup_give_it_nothing(fleet: C
     boot([master])
     assert_none_elects(master)
     cut_power(fleet, fleet.owners)
+    lose_witness_records(fleet)
 
     shim = DiskShim(fleet.dir / "fault")
     shim.set("hung")
