@@ -103,6 +103,6 @@ Such views cost a checksum on the writer's host, as all do under an owner of 0.2
 Two gaps were left at first, and the test now has a case for each:
 
 - **An heir forgot how a kept copy was written.** A row's padding may hold anything, and a new layout would cost the pool at a rollback. So its `filler` says it: a
-  copied value has `kNoFiller`, and zero means any device. Values kept from 0.2 have zero, so their views are verified for as long as they stay.
+  copied value has a mark there, and zero means any device. Values kept from 0.2 have zero, so their views are verified for as long as they stay.
 - **Clients of 0.2 trusted every view.** They read one flag, which now stays false; newer ones read another. So they verify all views, at the cost in the table above.
   Clients of 0.1 verify no view, with any owner.

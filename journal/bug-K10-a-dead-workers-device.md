@@ -21,4 +21,4 @@ A client of 0.2 writes in place and takes no write lease. So a newer one promise
 takes write leases on all of its reservations, and an heir on those that the table of copies shows. From there the quarantine is the same. The test runs with both
 clients, and with a restart before and after the death.
 
-An older worker that is killed during a `put` now keeps that room for 30 s too. So does one of 0.1, which cannot write in place: an heir could not tell the two apart.
+The price is [bug 664](bug-664-older-workers-keep-their-rooms.md).

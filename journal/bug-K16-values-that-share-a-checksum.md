@@ -15,8 +15,8 @@
 | **A second CRC, with IEEE's polynomial, from the writer to every reader** | Together they are a CRC of 64 bits, and no library seals with both. |
 
 **Fix.** A `Checksum` has both. The kernels fold modulo the product of the two polynomials, which takes the same instructions as before, and take each CRC of only
-the last line. The second is a hint of format 12: where it is absent, only the first is compared. Rows of kept pools and disks have no room for it, so their
-layouts stay, and an heir learns it from the record. Nor has a mailbox, so a worker takes it from the index.
+the last line. The second is a hint of format 12: where it is absent, only the first is compared. The layouts of rows stay. A kept pool's
+[has it in its `filler`](bug-660-an-heir-checked-half-a-checksum.md). A disk has its own hash, and learns it from the record. Nor has a mailbox, so a worker takes it from the index.
 
 **Tests.** `tests/cluster/integrity/test_misplaced_values.py`. `CheckedCopy.*` compares every kernel with both definitions.
 

@@ -37,7 +37,7 @@ class LeaseTable {
   // give to a device. Owners before release 0.3 take it for views.
   void open_write(SlotId slot);
   void close_write(SlotId slot);
-  // Before it arrives. Clients before release 0.3 write in place without such a lease.
+  // Before it has any room. Clients of release 0.2 write in place without such a lease.
   void promise_write_leases();
   // For a worker that has died: ends all its other leases. False if it had no write lease. One that
   // has promised none gets them on all that it had `reserved`.

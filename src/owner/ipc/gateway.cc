@@ -254,6 +254,9 @@ void SocketGateway::read_request(Worker& worker) {
   if (mailbox) {
     cover_ahead(*mailbox, worker);
   }
+  if (worker.format == Format::k10 && std::holds_alternative<protocol::Reserve>(*request)) {
+    worker.leases->promise_write_leases();  // Release 0.1 writes nothing in place.
+  }
   events_->on_request(worker.id, *request);
 }
 

@@ -19,7 +19,8 @@ from harness import (
     running,
     wait_until,
 )
-from released import RELEASE_0_2
+from known_bugs import known_bug, promise
+from released import RELEASE_0_2, RELEASED_PYTHON
 
 # Its child stands for a device, which outlives the process that gave it the pages.
 WORKER_WITH_A_DEVICE = """
@@ -46,9 +47,10 @@ with pinning.pinned(address_of(slot), MIB) as write:
 READER = """
 import sys, poolkv
 store = poolkv.connect(sys.argv[1], timeout=60)
+value = sys.stdin.buffer.read()
 while True:
     try:
-        sys.exit(bytes(store.get("key", timeout=60)).startswith(b"late"))
+        sys.exit(bytes(store.get("key", timeout=60)) != value)
     except poolkv.Retry:
         pass
 """
@@ -77,7 +79,7 @@ def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, c
         if case == "restart before the death":
             restart(owner)
         worker.kill()
-        if client == "newest":
+        if client == "newest":  # The next test has the others.
             wait_until(lambda: metric(owner, "passing_bytes") <= MIB, "the copied slot is free")
         wait_until(lambda: metric(owner, "passing_bytes") <= 2 * MIB, "its view has ended")
         if case == "restart":
@@ -93,6 +95,31 @@ def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, c
     assert [key for key in keys if read(elsewhere, key) != value] == []
     if case == "plain":
         wait_until(lambda: metric(owner, "passing_bytes") == 0, "the quarantine is over")
+
+
+WORKER_WITH_A_COPIED_SLOT = """
+import poolkv, sys
+store = poolkv.connect(sys.argv[1], timeout=60)
+store.put("viewed", bytes(1 << 20), timeout=60)
+view = store.get("viewed", timeout=60)
+store.delete("viewed", timeout=60)
+slot = store.reserve("never", 1 << 20, timeout=60)
+print("reserved", flush=True)
+input()
+"""
+
+
+@pytest.mark.parametrize("client", ["0.1", pytest.param("0.2", marks=known_bug(664)), "newest"])
+def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, client):
+    (owner,) = start_cluster(masters=1, owners=1, replicas=1).owners
+    environment = CLIENTS.get(client, os.environ | {"PYTHONPATH": str(RELEASED_PYTHON)})
+    command = sys.executable, "-c", WORKER_WITH_A_COPIED_SLOT, owner.socket
+    with running(*command, stdin=PIPE, stdout=PIPE, env=environment) as worker:
+        assert worker.stdout.readline() == "reserved\n"
+        wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "both count")
+    wait_until(lambda: metric(owner, "passing_bytes") <= MIB, "its death is seen")
+    with promise():  # A quarantine would take twice as long.
+        wait_until(lambda: metric(owner, "passing_bytes") == 0, "the slot is free", 15)
 
 
 @pytest.mark.parametrize("client", CLIENTS)
@@ -112,4 +139,4 @@ def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, 
         assert read(store, "key") == value
         write(b"late")
     command = sys.executable, "-c", READER, owner.socket
-    run(command, env=CLIENTS[client], check=True, timeout=PATIENCE)
+    run(command, input=value, env=CLIENTS[client], check=True, timeout=PATIENCE)

@@ -32,11 +32,11 @@ def with_its_crc32c(data: bytes) -> bytes:
 RIGHT, WRONG = (with_its_crc32c(payload(seed, 4 * KIB)) * 256 for seed in ("right", "wrong"))
 
 
-def misplace(cluster: Cluster) -> None:
+def misplace(cluster: Cluster, wrong: bytes = WRONG) -> None:
     view = cluster.connect(0).get("key", timeout=PATIENCE)
     assert view is not None
     with view, back_door(cluster.owners[0], address_of(view)) as write:
-        write(WRONG)
+        write(wrong)
 
 
 def as_copy(store: poolkv.Client) -> bytes | None:
@@ -54,11 +54,29 @@ def as_view(store: poolkv.Client) -> bytes | None:
 
 @pytest.mark.parametrize("host", [0, 1], ids=["here", "elsewhere"])
 @pytest.mark.parametrize("get", [as_copy, as_view])
-def test_a_misplaced_value_is_not_taken_for_another(start_cluster, get, host):
+@pytest.mark.parametrize("is_sealed", [True, False])
+def test_a_misplaced_value_is_not_taken_for_another(start_cluster, is_sealed, get, host):
+    right, wrong = (RIGHT, WRONG) if is_sealed else (payload(seed, len(RIGHT)) for seed in "ab")
     cluster = start_cluster(masters=1, owners=2, replicas=1, flags=NO_SCRUB)
-    cluster.connect(0).put("key", RIGHT, timeout=PATIENCE)
-    misplace(cluster)
+    cluster.connect(0).put("key", right, timeout=PATIENCE)
+    misplace(cluster, wrong)
     assert get(cluster.connect(host)) is None
+
+
+def test_an_heir_that_trusts_its_memory_drops_it(start_cluster):
+    flags = ["--owner-flags=--trust-memory yes --scrub-rate 0"]
+    cluster = start_cluster(masters=1, owners=2, flags=flags)
+    owner, store = cluster.owners[0], cluster.connect(0)
+    wait_until(lambda: metric(owner, "pool_kept"), "the pool is kept")
+    store.put("key", RIGHT, timeout=PATIENCE)
+    view = store.get("key", timeout=PATIENCE)
+    with back_door(owner, address_of(view)) as write:
+        view.release()
+        owner.stop_for_restart()
+        write(WRONG)
+    owner.restart()
+    wait_until(owner.is_ready, "it is back")
+    assert read(store, "key") == RIGHT
 
 
 def test_nor_is_it_in_a_kept_pool(start_cluster):

@@ -25,7 +25,7 @@ WorkerId filler_of(const Copy& copy) {
   if (!copy.whole) {
     return copy.filler;
   }
-  return copy.was_filled_in_place ? kAnyDevice : kNoFiller;
+  return WholeValueMark{*copy.value.checksum.ieee, copy.was_filled_in_place}.as_filler();
 }
 
 // A good saved copy ends only with its value, on which nobody counts any more.
@@ -102,13 +102,14 @@ void Copies::restore(std::span<const CopyTable::Entry> entries,
     }
     Copy& copy = copies_[raw(slot)];
     copy.in_use = true;
-    copy.value = {row.key, row.value, row.size, {row.checksum}};
+    const WholeValueMark mark = WholeValueMark::in(row.filler);
+    copy.value = {row.key, row.value, row.size, {row.checksum, mark.ieee_crc}};
     copy.role = Role::kPending;
     copy.extent = {row.offset, row.size};
     copy.ended = row.value == WriteId{};
     copy.pinned = row.is_pinned;
     copy.filler = row.filler;
-    copy.was_filled_in_place = row.filler == kAnyDevice;
+    copy.was_filled_in_place = mark.was_in_place;
     copy.kept = age;
     copy.block_state = state_of(copy);
     const uint64_t next = index + 1 < entries.size() ? entries[index + 1].row.offset : UINT64_MAX;

@@ -17,9 +17,21 @@
 
 namespace poolkv::owner {
 
-// What a row has for its filler once its value is whole. An owner of release 0.2 always left zero.
-inline constexpr WorkerId kAnyDevice{};
-inline constexpr WorkerId kNoFiller{UINT64_MAX};
+// Once a value is whole no worker fills it, so its row's `filler` says what the layout has no other
+// room for. An owner of release 0.2 leaves zero there, and hands on what it has inherited.
+struct WholeValueMark {
+  uint32_t ieee_crc = 0;
+  bool was_in_place = true;
+
+  static WholeValueMark in(WorkerId filler) {
+    const uint64_t word = raw(filler) >= kMark ? raw(filler) : 0;
+    return {static_cast<uint32_t>(word), (word & kCopied) == 0};
+  }
+  WorkerId as_filler() const { return WorkerId{kMark | (was_in_place ? 0 : kCopied) | ieee_crc}; }
+
+  static constexpr uint64_t kCopied = uint64_t{1} << 32;
+  static constexpr uint64_t kMark = UINT64_MAX << 33;  // Beyond any worker's id.
+};
 
 // A slot that has room in the pool.
 struct Row {
@@ -28,7 +40,7 @@ struct Row {
   uint64_t offset = 0;
   WorkerId filler{};  // Who may still write there.
   uint32_t size = 0;
-  uint32_t checksum = 0;  // Its first half. An heir learns the other from the record.
+  uint32_t checksum = 0;  // Its first half. See WholeValueMark.
   bool is_pinned = false;
   bool is_being_sent = false;
 

@@ -157,7 +157,7 @@ std::vector<SlotId> Reservations::slots_of(WorkerId id) const {
   std::vector<SlotId> slots;
   if (const auto worker = workers_.find(id); worker != workers_.end()) {
     for (const auto& [slot_id, slot] : worker->second.slots) {
-      if (slot.copy->extent) {
+      if (slot.copy->extent && !slot.copy->was_sifted) {
         slots.push_back(slot_id);
       }
     }

@@ -39,6 +39,7 @@ class Reservations {
   void reserve(WorkerId worker, const protocol::Reserve& message);
   // Ends the reservation. Empty if the worker has no such slot.
   Taken take(WorkerId id, SlotId slot);
+  // Those whose rooms it may have given to its caller, as it never does a save's.
   std::vector<SlotId> slots_of(WorkerId id) const;
   void on_worker_gone(WorkerId id);
 
