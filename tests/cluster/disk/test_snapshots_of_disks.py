@@ -1,0 +1,40 @@
+"""Bug 682: an old copy of a disk ends no wait, even if the last run had already begun."""
+
+import shutil
+import time
+
+import pytest
+
+from harness import metric, put_eventually, wait_until
+from known_bugs import known_bug, promise
+from reboots import Start, boot, contents, shut_down, start_with_disks
+
+
+@pytest.mark.parametrize("run", ["earlier", pytest.param("last", marks=known_bug(682))])
+def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB")
+    for owner in fleet.owners:
+        with owner.paused():
+            shutil.copytree(owner.disk, f"{owner.disk}.snapshot")
+    if run == "earlier":
+        shut_down(fleet.owners)
+        boot(fleet.owners)
+        fleet.tool("wait")
+    with fleet.owners[0].connect() as store:
+        put_eventually(store, "later", b"saved", pin=True)
+    shut_down(fleet.owners)
+
+    for owner in fleet.owners:
+        shutil.move(owner.disk, f"{owner.disk}.real")
+        shutil.move(f"{owner.disk}.snapshot", owner.disk)
+    boot(fleet.owners)
+    time.sleep(5)  # Enough for a label, and for a report that gives the copies up.
+    for owner in fleet.owners:
+        wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")  # noqa: B023
+        owner.stop_for_restart()
+        shutil.rmtree(owner.disk)
+        shutil.move(f"{owner.disk}.real", owner.disk)
+    boot(fleet.owners)
+    fleet.tool("wait")
+    with promise():
+        assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}
