@@ -13,6 +13,7 @@ from vllm import ModelRegistry
 from vllm.config import KVEventsConfig
 
 from engines import PATIENT
+from known_bugs import known_bug, promise
 from poolkv.integrations import _code
 from poolkv.integrations.vllm.weights import facts
 
@@ -75,6 +76,15 @@ def test_a_plugin_parts_engines(start, monkeypatch):
     plugin = EntryPoint("patch", f"{__name__}:compare", "vllm.general_plugins")
     monkeypatch.setattr(_code, "entry_points", EntryPoints([plugin]).select)
     assert start(3).run(TOKENS) == 0
+
+
+@known_bug("K12")
+def test_a_patch_of_a_library_parts_engines(start, monkeypatch):
+    start(0).run(TOKENS)
+    monkeypatch.setattr("torch.nn.functional.silu", abs)
+    hit = start(3).run(TOKENS)
+    with promise():
+        assert hit == 0
 
 
 def test_a_worker_of_another_class_parts_engines(start):

@@ -4,13 +4,14 @@ import json
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import pytest
 
 from engines import PATIENT, documented_config, lmcache_server
 from harness import wait_until
+from known_bugs import known_bug, promise
 from random_model import LAYERS, prompt, write_model
 from vllm_servers import ENVIRONMENT, REQUEST_PATIENCE, on_lmcache, serving
 
@@ -83,12 +84,29 @@ def test_a_requests_limit_on_its_stores_ends_no_server(servers, limit, stored):
     assert server.complete(tokens, 1).cached_tokens == stored
 
 
-def test_a_stalled_load_is_recomputed_in_other_pages(servers, model, lmcache_port):
+def impatient(lmcache_port):
     flag, transfer = on_lmcache(lmcache_port)
     transfer = json.loads(transfer)
     transfer["kv_connector_extra_config"]["lmcache.mp.heartbeat_interval"] = 5
+    return [*FLAGS, flag, json.dumps(transfer)]
+
+
+@known_bug("K20")
+def test_a_reset_does_not_wait_for_a_load_that_was_given_up(model, lmcache_port):
+    tokens = prompt("a load that is given up", 600)
+    with serving(model, impatient(lmcache_port)) as (server,):
+        store(server, tokens)
+        with loading(server, tokens, then="finish_load") as (clients, answer):
+            answer.result(REQUEST_PATIENCE)
+            reset = clients.submit(server.call, "/reset_prefix_cache", {})
+            answered = wait([reset], 15).done
+    with promise():
+        assert answered
+
+
+def test_a_stalled_load_is_recomputed_in_other_pages(servers, model, lmcache_port):
     plain, tokens, other = servers[0], prompt("a stalled load", 600), prompt("beside it", 600)
-    with serving(model, [*FLAGS, flag, json.dumps(transfer)]) as (server,):
+    with serving(model, impatient(lmcache_port)) as (server,):
         store(server, tokens)
         with loading(server, tokens, then="finish_load") as (_, answer):
             answer.result(REQUEST_PATIENCE).check_against(plain.complete(tokens))
