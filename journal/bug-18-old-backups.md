@@ -76,5 +76,5 @@ They are written within 100 ms of a change, and synced at once after a quiet sec
 So an owner of a false history, or one that was off for 8,192 of a group's leaders, stops that group until it is stopped or starts with `--fresh`. The status names it.
 
 **What nothing can tell, and K17.** A backup passes only if no owner that is heard has a record of anything later. So the records were emptied or put back too, or their owners have been off since the backup,
-or all later writes fell into the last second before a power cut, or the last 100 ms before a crash ([or a stop](bug-674-a-stop-drops-the-last-sightings.md)). `reclaim-disks` can bring a deleted value back only then, and used to whenever the owners' disks were old copies.
+or all later writes fell into the last second before a power cut, or the last 100 ms before a crash. `reclaim-disks` can bring a deleted value back only then, and used to whenever the owners' disks were old copies.
 An owner that is started by hand, with its socket in `/run` and no `--state-dir`, loses its record at a reboot.

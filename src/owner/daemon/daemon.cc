@@ -146,7 +146,16 @@ Daemon::Ending Daemon::run() {
   set_time_slice(kBriefSlice);
   loop_.run();
   parts_.kept->give_up();  // Before the core is taken apart.
+  const std::lock_guard lock(mutex_);
+  keep_witness_record();
+  parts_.witness_files->await_written();
   return ending_;
+}
+
+void Daemon::keep_witness_record() {
+  if (std::optional<WitnessRecord> record = core_.links().witness_record()) {
+    parts_.witness_files->keep(*std::move(record));
+  }
 }
 
 bool Daemon::is_ready() {
@@ -325,9 +334,7 @@ void Daemon::do_periodic_tasks() {
   const WorkerFacts facts = parts_.gateway->facts();
   tell([&](Time) {
     core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
-    if (std::optional<WitnessRecord> record = core_.links().witness_record()) {
-      parts_.witness_files->keep(*std::move(record));
-    }
+    keep_witness_record();
   });
   if (leave_by_) {
     stop_when_drained();

@@ -63,6 +63,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void send_all(std::unique_lock<std::mutex> lock);
 
   // With a delay, it is a restart if the keeper still runs by then.
+  void keep_witness_record();  // With the lock.
   void on_stop_signal(Duration delay);
   void on_restart_signal();
   void begin_drain();

@@ -82,6 +82,8 @@ void Daemon::exit_and_keep_pool() {
   spdlog::info("stopping for a restart: the keeper has the pool");
   const std::lock_guard lock(mutex_);
   parts_.kept->void_index();
+  keep_witness_record();
+  parts_.witness_files->await_written();
   _exit(0);
 }
 

@@ -15,6 +15,7 @@ namespace poolkv::owner {
 namespace {
 
 constexpr Duration kWitnessSyncInterval = 1s;
+constexpr Duration kLongestLastWitnessWrite = 1s;
 constexpr uint32_t kLargestWitnessRecord = kMiB;
 
 struct WitnessHeader {
@@ -53,7 +54,13 @@ class WitnessFiles::Writer {
   void give(WitnessRecord record) {
     const std::lock_guard lock(mutex_);
     next_ = std::move(record);
-    changed_.notify_one();
+    is_idle_ = false;
+    changed_.notify_all();
+  }
+
+  void await_idle(Duration patience) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, patience, [&] { return is_idle_; });
   }
 
   void stop() {
@@ -76,6 +83,8 @@ class WitnessFiles::Writer {
  private:
   std::optional<WitnessRecord> take() {
     std::unique_lock lock(mutex_);
+    is_idle_ = !next_;
+    changed_.notify_all();
     changed_.wait(lock, [&] { return next_ || is_stopped_; });
     return std::exchange(next_, std::nullopt);
   }
@@ -108,6 +117,7 @@ class WitnessFiles::Writer {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<WitnessRecord> next_;
+  bool is_idle_ = false;
   bool is_stopped_ = false;
 };
 
@@ -144,6 +154,10 @@ WitnessFiles::~WitnessFiles() {
 
 void WitnessFiles::keep(WitnessRecord record) {
   writer_->give(std::move(record));
+}
+
+void WitnessFiles::await_written() {
+  writer_->await_idle(kLongestLastWitnessWrite);
 }
 
 }  // namespace poolkv::owner

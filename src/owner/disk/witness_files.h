@@ -28,6 +28,7 @@ class WitnessFiles {
   const WitnessRecord& found() const { return found_; }
   // Neither this nor the destructor waits for the device, which may hang.
   void keep(WitnessRecord record);
+  void await_written();  // Before the process ends. For a second at most.
 
  private:
   class Writer;

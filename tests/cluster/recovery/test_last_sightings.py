@@ -7,11 +7,9 @@ from changing_fleet import ChangingFleet
 from roll_calls import assert_none_elects
 
 from hosts import Hosts
-from known_bugs import known_bug, promise
 from reboots import boot
 
 
-@known_bug(674, by_a_race=True)
 def test_owners_that_stop_just_after_a_put_object_to_a_backup(hosts: Hosts) -> None:
     fleet = ChangingFleet(hosts, "a", 2)
     fleet.put("old")
@@ -26,5 +24,4 @@ def test_owners_that_stop_just_after_a_put_object_to_a_backup(hosts: Hosts) -> N
 
     fleet.start("a")
     boot(fleet.owners)
-    with promise():
-        assert_none_elects(fleet.nodes["a"])
+    assert_none_elects(fleet.nodes["a"])
