@@ -8,3 +8,5 @@ For 1.5 s after the zone had gone, it left them to holders that the masters stil
 **The fix.** The scene first restarts such owners, as that of restarts in turn does. Its limit is the same.
 
 **Not chosen.** To evict those values would make the gets quick, and bring back bug K2.
+
+Seed 21060042 was [bug 646](bug-646-a-hedge-to-a-silent-holder.md).

@@ -42,6 +42,20 @@ TEST(FencedSources, AGetTakesNoBytesFromASourceThatWasFencedDuringThePull) {
   EXPECT_NE(rig.pull_log().back().source.incarnation, held.source.incarnation);
 }
 
+TEST(SilentSources, AGetIsInNoHurryToTurnToOne) {
+  constexpr Digest kKey{5, 5};
+  Rig rig(kHosts, 2s, /*has_keepers=*/true);
+  rig.start_put(kKey);
+  rig.pass(1s);
+  ASSERT_TRUE(rig.owner(0).announce_restart(rig.now()));
+  rig.pass(1s);
+  const size_t before = rig.pulls();
+  rig.call(host_without(rig, kKey).value(),
+           protocol::Read{.deadline = rig.now() + 5s, .budget_bytes = kMiB, .keys = {kKey}});
+  ASSERT_EQ(rig.pulls(), before + 1);
+  EXPECT_EQ(rig.pull_log().back().patience, owner::kWaitsForASource[2]);
+}
+
 // The reader's pull is under way, and from then on the test is its only master.
 class MissedFence : public testing::Test {
  protected:

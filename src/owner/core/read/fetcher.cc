@@ -143,8 +143,7 @@ Attempts Fetcher::plan(const Copy& copy) const {
     const protocol::Member* member = fleet_.find(owner);
     if (member != nullptr && owner != context_.self && (fleet_.is_present(owner) || !is_named)) {
       attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner),
-                   fleet_.backlogs().delay(owner, copy.value.size, copy.value.size),
-                   zone_of(member->identity));
+                   delay_of(owner), zone_of(member->identity));
     }
   }
   return attempts;
