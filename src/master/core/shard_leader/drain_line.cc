@@ -1,5 +1,7 @@
 #include "master/core/shard_leader/drain_line.h"
 
+#include "master/core/shard_leader/departures.h"
+
 namespace poolkv::master {
 
 using protocol::OwnerState;
@@ -17,8 +19,17 @@ void DrainLine::review(const Roster& roster, Time now) {
   std::erase_if(hopeless_until_, [&](const auto& hopeless) { return now >= hopeless.second; });
   const std::vector<Drain> drains = drains_in_order(roster);
   const uint64_t room = drains.empty() ? 0 : room_for_pins(roster);
+  uint64_t room_of_stuck = 0;
+  for (const Roster::Entry& entry : roster.entries) {
+    room_of_stuck +=
+        entry.state == OwnerState::kDraining && is_stuck(roster, leases_, entry.incarnation)
+            ? room_of(entry.incarnation)
+            : 0;
+  }
   for (const Drain& drain : drains) {
-    if (drain.pinned_bytes > room) {
+    const uint64_t more =
+        is_stuck(roster, leases_, drain.owner) ? room_of_stuck - room_of(drain.owner) : 0;
+    if (drain.pinned_bytes > room + more) {
       hopeless_until_[drain.owner] = now + kTimeToHearAll;
     }
   }
@@ -65,10 +76,14 @@ uint64_t DrainLine::room_for_pins(const Roster& roster) const {
   uint64_t room = 0;
   for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
     if (state == OwnerState::kLive && leases_.is_open(owner)) {
-      room += part_of_pool(owner, kAll - leases_.fill_of(owner).pinned);
+      room += room_of(owner);
     }
   }
   return room;
+}
+
+uint64_t DrainLine::room_of(Incarnation owner) const {
+  return part_of_pool(owner, kAll - leases_.fill_of(owner).pinned);
 }
 
 uint64_t DrainLine::part_of_pool(Incarnation owner, Percent share) const {

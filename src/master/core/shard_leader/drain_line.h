@@ -17,7 +17,7 @@ class DrainLine {
 
   void review(const Roster& roster, Time now);
   bool must_wait(Incarnation owner) const { return std::ranges::count(waiting_, owner) > 0; }
-  // Whether the live pools could not hold all of that owner's pins, though they held nothing else.
+  // Whether its targets could not hold all of that owner's pins, though they held nothing else.
   bool is_hopeless(Incarnation owner) const { return hopeless_until_.contains(owner); }
 
  private:
@@ -31,6 +31,7 @@ class DrainLine {
 
   std::vector<Drain> drains_in_order(const Roster& roster) const;
   uint64_t room_for_pins(const Roster& roster) const;
+  uint64_t room_of(Incarnation owner) const;
   uint64_t part_of_pool(Incarnation owner, Percent share) const;
 
   const FleetState& fleet_;

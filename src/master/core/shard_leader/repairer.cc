@@ -253,16 +253,14 @@ RepairTargets::Terms Repairer::terms_for(const Record& record, Incarnation holde
   const bool is_spare = std::ranges::any_of(holders, [&](Incarnation other) {
     return other != holder && !is_out_of_reach(other) && !is_draining(other);
   });
-  if (std::ranges::count(holders, departures_.next_to_free()) > 0 &&
-      roster.usable_copies(record.holders) == 1) {
-    return {.may_go_to_stuck = true};
-  }
   if (is_spare && departures_.is_expected_back(holder) && holder != departures_.next_to_free()) {
     return {.may_evict = record.pinned && !roster.is_shutting_down(holder), .may_crowd = false};
   }
   // With several copies, a holder can go once the few that are not spare have moved.
   const bool is_in_vain = drain_line_.is_hopeless(holder) && (is_spare || holders.size() == 1);
-  return {.may_crowd = !is_in_vain || !enforced(Safeguard::kCrowdOnlyToEnd)};
+  return {.may_crowd = !is_in_vain || !enforced(Safeguard::kCrowdOnlyToEnd),
+          .may_go_to_stuck = std::ranges::count(holders, departures_.next_to_free()) > 0 &&
+                             roster.usable_copies(record.holders) == 1};
 }
 
 Repairer::Ordered Repairer::repair(const Digest& key, uint64_t seed, Time now) {

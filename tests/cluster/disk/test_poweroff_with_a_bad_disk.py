@@ -1,0 +1,33 @@
+"""Bug 684: a host with a bad disk powers off too, though the masters have gone before it."""
+
+import os
+import signal
+
+import pytest
+
+from harness import put_eventually, wait_until
+from known_bugs import known_bug, promise
+from reboots import Start, boot, shut_down, start_with_disks
+
+
+@pytest.mark.parametrize("masters_go", [False, pytest.param(True, marks=known_bug(684))])
+def test_a_host_with_a_bad_disk_powers_off(start_cluster: Start, masters_go: bool) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB", 5, 3, "--drain-timeout 2s")
+    bad = fleet.owners[4]
+    shut_down([bad])
+    os.link(bad.disk / "poolkv.index", bad.disk / "link")  # No owner opens such a file.
+    boot([bad])
+    fleet.tool("wait")
+    with bad.connect() as store:
+        for number in range(20):
+            put_eventually(store, f"{number}", b"value")
+    for host in range(2):
+        shut_down([fleet.owners[host]])
+        shut_down([fleet.masters[host]] if masters_go else [])
+    shut_down(fleet.owners[2:4])
+    os.kill(bad.pid, signal.SIGTERM)
+    try:
+        with promise():
+            wait_until(lambda: not bad.is_running(), "it has gone", 25)
+    finally:
+        bad.kill()
