@@ -15,7 +15,8 @@ void DiskCatchUp::poll(bool is_reclaiming) {
   }
   const bool misses_more = is_out_of_order() || (is_new_ && slots_left_ == 0);
   missed_until_ = misses_more ? context_.now : std::max(missed_until_, operations_.last_mishap());
-  if (missed_until_ == made_up_for_ || !operations_.takes_work() || (is_new_ && is_reclaiming)) {
+  // A lap would pass over the kept copies that have yet to be claimed.
+  if (missed_until_ == made_up_for_ || !operations_.takes_work() || is_reclaiming) {
     return;
   }
   if (slots_left_ == 0 && lap_is_for_ != missed_until_ && context_.now >= next_lap_) {

@@ -1,0 +1,13 @@
+# Bug 686: a disk that was mended by a restart never got what it had missed
+
+**Found by** a tester of the disk's fixes. After one owner's unusable disk was mended, and the owner restarted with its
+pool, it ended 13 to 26 of 50 values that the other holder had on a disk with room.
+
+**Cause.** `DiskCatchUp` waited for the kept pool to be claimed only if the disk had no rows. Otherwise its lap passed
+over the unclaimed copies, and it took the disk to have caught up. Their eviction then ended the other copies too.
+
+**Fix.** Every lap waits for the claims.
+
+**Test.** `test_a_mended_disk_ends_nothing_that_the_other_has`.
+
+**Cost.** After a restart, a disk begins to catch up only when the pool and its rows have been claimed.
