@@ -5,7 +5,9 @@ after those were taken was lost, though the real disks had it.
 
 **Cause.** `KeptDisk::examine` goes by the label's writer, which is the same in both.
 
-**Not tried.** The root knows whether a run has closed its disk, and could tell its heir, whose label would then have to
-say so too. After a crash, only a count of syncs that the root had committed could tell.
+**Fixed for a run that has shut down.** The root knows that it closed its disk, and tells its heir. A label of that run that
+is still open is then a copy's, and the wait for the real disk goes on.
+
+**What stays.** After a crash, the real disk is open too. Only a count of syncs that the root had committed could tell it from a copy. That was not tried.
 
 The test is `test_a_snapshot_does_not_pass_for_the_disk`.

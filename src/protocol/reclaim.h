@@ -18,6 +18,8 @@ enum class PoolId : uint64_t {};
 struct UnusedDisk {
   Incarnation writer{};  // This run or a later one has written its label.
   bool is_none = false;  // The pool has no disk.
+  // And that run closed it, so a label of its that is open is a copy's. The root may say only this.
+  bool was_closed = false;
 
   friend bool operator==(const UnusedDisk&, const UnusedDisk&) = default;
 };

@@ -10,7 +10,7 @@ from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("run", ["earlier", pytest.param("last", marks=known_bug(682))])
+@pytest.mark.parametrize("run", ["earlier", "last", pytest.param("crashed", marks=known_bug(682))])
 def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -> None:
     fleet = start_with_disks(start_cluster, "16MiB")
     for owner in fleet.owners:
@@ -22,7 +22,14 @@ def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -
         fleet.tool("wait")
     with fleet.owners[0].connect() as store:
         put_eventually(store, "later", b"saved", pin=True)
-    shut_down(fleet.owners)
+    if run == "crashed":
+        time.sleep(3)  # The pin is written and synced.
+        for node in (*fleet.keepers, *fleet.owners):
+            node.kill()
+        for keeper in fleet.keepers:
+            keeper.restart()
+    else:
+        shut_down(fleet.owners)
 
     for owner in fleet.owners:
         shutil.move(owner.disk, f"{owner.disk}.real")

@@ -17,15 +17,14 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
     return {.id = pool, .last_id = pool};
   }
   std::vector<Incarnation> awaited = predecessor.pool->awaited;
+  protocol::UnusedDisk disk = *predecessor.pool->unused_disk;
+  disk.was_closed |= awaited.empty() && *predecessor.pool->is_all_on_disk;
   // The first has all that was never reclaimed, and the latest have what was reclaimed first.
   if (awaited.size() == kMostAwaitedRuns) {
     awaited.erase(awaited.begin() + 1);
   }
   awaited.push_back(predecessor.incarnation);
-  return {.id = pool,
-          .awaited = std::move(awaited),
-          .last_id = pool,
-          .unused_disk = predecessor.pool->unused_disk};
+  return {.id = pool, .awaited = std::move(awaited), .last_id = pool, .unused_disk = disk};
 }
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {

@@ -20,7 +20,13 @@ protocol::UnusedDisk disk_of_predecessors(const protocol::KeptPool& pool) {
   if (pool.awaited.empty() || (told.is_none && pool.awaited.size() == 1)) {
     return {.is_none = true};
   }
-  return {.writer = told.writer != Incarnation{} ? told.writer : pool.awaited.front()};
+  return {.writer = told.writer != Incarnation{} ? told.writer : pool.awaited.front(),
+          .was_closed = told.was_closed};
+}
+
+bool is_of_an_older_copy(const DiskLabel& label, const protocol::UnusedDisk& sought) {
+  return std::pair(label.writer, label.is_closed_cleanly) <
+         std::pair(sought.writer, sought.was_closed);
 }
 
 }  // namespace
@@ -79,7 +85,8 @@ void KeptDisk::examine() {
   const bool is_of_pool = protocol::PoolId{label_.id} == fleet_.pool();
   if (is_of_pool) {
     copies_.restore(std::exchange(rows, {}));
-    awaits_unread_disk_ &= label_.writer < sought_->writer && enforced(Safeguard::kCheckDiskWriter);
+    awaits_unread_disk_ &=
+        is_of_an_older_copy(label_, *sought_) && enforced(Safeguard::kCheckDiskWriter);
   } else {
     label_.writer = {};
   }
@@ -179,7 +186,8 @@ bool KeptDisk::is_stand_in() const {
 
 bool KeptDisk::may_have_kept_pool() const {
   const protocol::Member* self = awaits_unread_disk_ ? fleet_.find(context_.self) : nullptr;
-  return self != nullptr && *self->pool->unused_disk == protocol::UnusedDisk{};
+  return self != nullptr && self->pool->unused_disk->writer == Incarnation{} &&
+         !self->pool->unused_disk->is_none;
 }
 
 // A disk that is still opening may yet be used, sooner than the root could hear of that.
