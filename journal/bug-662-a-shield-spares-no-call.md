@@ -6,6 +6,6 @@
 
 **The cause.** A call stayed tied to its maker after it had been handed on.
 
-**The fix.** The new task takes the maker's place.
+**The fix.** The new task takes the maker's place, [once it has awaited one of its calls](bug-690-an-onlooker-takes-a-call.md).
 
 **The test.** `test_a_shielded_task_finishes_the_calls_that_it_was_given`

@@ -1,4 +1,4 @@
-"""Cancels a call with the task that has yet to await it: its maker, or one that it is handed to.
+"""Cancels a call with the tasks that have yet to await it: its maker, and those it is handed to.
 
 A call starts when it is made. Nothing tells it of a cancellation that comes before its `await`, and
 yet the caller sees one, and reuses the buffers. asyncio has no callback that is sure to come before
@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from inspect import CORO_CREATED, getcoroutinestate
 from types import CellType, CoroutineType
 from typing import Any
-from weakref import WeakSet, WeakValueDictionary, ref
+from weakref import WeakKeyDictionary, WeakValueDictionary, ref
 
 from poolkv._core import Pending
 
@@ -29,17 +29,26 @@ class _Loan:
         self.pending = pending
         self.loop = asyncio.get_running_loop()
         self._abandon = abandon
-        self.holders: WeakSet[_Holder] = WeakSet()
+        # With how often it was handed on before it reached each.
+        self.holders: WeakKeyDictionary[_Holder, int] = WeakKeyDictionary()
 
-    def tie_to(self, task: asyncio.Task[Any]) -> None:
+    def tie_to(self, task: asyncio.Task[Any], depth: int = 0) -> None:
         if task.get_coro() is self.pending:
             self.untie()  # Its own task tells it of a cancellation, even before that has started.
         elif task._must_cancel:  # type: ignore[attr-defined]
             self.end()  # As after a Ctrl-C. The task hears of it at its next `await`.
         else:
             holder = task.cancel if isinstance(task.cancel, _Holder) else _Holder(task)
-            self.holders.add(holder)
+            self.holders[holder] = depth
             holder.take(self)
+
+    def is_taken_from(self, giver: _Holder) -> bool:
+        """A task that has awaited none of the calls that it got may only be looking at them."""
+        own = self.holders[giver]
+        return any(
+            each.has_awaited and self in each.loans and depth > own
+            for each, depth in self.holders.items()
+        )
 
     def end(self) -> None:
         self._abandon(self.pending)
@@ -57,6 +66,7 @@ class _Holder:
     def __init__(self, task: asyncio.Task[Any]) -> None:
         self.task = ref(task)
         self.loans: set[_Loan] = set()
+        self.has_awaited = False
         self._loop = task.get_loop()
         self._is_following = False
         _call_first(task, self._on_task_done)
@@ -79,7 +89,7 @@ class _Holder:
         """And so before the first step of any task that it has made."""
         for loan in [each for each in self.loans if each.pending.done()]:
             loan.untie()  # A task that polls its calls would keep them all.
-        _hand_over(self._loop, self.loans)
+        _hand_over(self._loop, self.loans, self)
         task = self.task()
         self._is_following = bool(self.loans and task and not task.done())
         if not self._is_following:
@@ -90,8 +100,8 @@ class _Holder:
             self._loop.call_soon(self._after_step)
 
     def _end_loans(self) -> None:
-        _hand_over(self._loop, self.loans)
-        for loan in list(self.loans):
+        _hand_over(self._loop, self.loans, self)
+        for loan in [each for each in self.loans if not each.is_taken_from(self)]:
             loan.end()
 
     def _on_task_done(self, done: asyncio.Future[Any]) -> None:
@@ -121,6 +131,8 @@ def on_made(pending: Pending[Any], abandon: Callable[[Pending[Any]], None]) -> N
 
 def on_awaited(pending: Pending[Any]) -> None:
     if loan := _unawaited.get(id(pending)):
+        for holder in loan.holders:
+            holder.has_awaited |= holder.task() is asyncio.current_task()
         loan.untie()
 
 
@@ -129,8 +141,10 @@ def _all_loans() -> list[_Loan]:
     return [loan for each in _unawaited.valuerefs() if (loan := each())]
 
 
-def _hand_over(loop: asyncio.AbstractEventLoop, loans: set[_Loan]) -> None:
-    """Moves those that new tasks have been given out of `loans`, and to these tasks."""
+def _hand_over(
+    loop: asyncio.AbstractEventLoop, loans: set[_Loan], giver: _Holder | None = None
+) -> None:
+    """Ties them to the new tasks that have been given them."""
     given = [
         (loan, task)
         for task in (asyncio.all_tasks(loop) if loans else ())
@@ -138,8 +152,8 @@ def _hand_over(loop: asyncio.AbstractEventLoop, loans: set[_Loan]) -> None:
         if task.cancel not in loan.holders
     ]
     for loan, task in given:
-        loan.tie_to(task)
-        loans.discard(loan)
+        if id(loan.pending) in _unawaited:
+            loan.tie_to(task, loan.holders[giver] + 1 if giver else 0)
 
 
 def _loans_of_new(task: asyncio.Task[Any]) -> Iterator[_Loan]:

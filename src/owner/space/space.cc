@@ -235,13 +235,14 @@ bool Space::has_many_pending() const {
   return blocks_.total(BlockState::kPending).bytes > pool_bytes() / kMostEvictedAhead;
 }
 
-// Whether much of the pool is undecided, and will go before this namespace once it is saved. A
-// repair or an older writer names no namespace, so theirs may be a flood's.
+// Whether much of the pool is undecided, and will go before this protected namespace once it is
+// saved. A repair or an older writer names no namespace, so theirs may be a flood's.
 bool Space::is_behind_pending(protocol::NamespaceId space) const {
   const QuotaOrder& quotas = policy_.quotas();
   const uint64_t pending = blocks_.total(BlockState::kPending).bytes;
-  const uint64_t unnamed = quotas.protects(space) ? pending - named_pending_bytes_ : 0;
-  return unnamed + quotas.pending_ahead_of(space) > pool_bytes() / kMostEvictedAhead;
+  const uint64_t unnamed = pending - named_pending_bytes_;
+  return quotas.protects(space) &&
+         unnamed + quotas.pending_ahead_of(space) > pool_bytes() / kMostEvictedAhead;
 }
 
 // A flood waits for its own room, however long that takes. But slots that nobody commits must not

@@ -219,6 +219,16 @@ async def handed_on_later(make):
     await asyncio.create_task(hand_on({"all": make()}))
 
 
+async def beside_an_onlooker(make):
+    async def show_progress(calls):
+        while not all(call.done() for call in calls):
+            await asyncio.sleep(0.001)
+
+    calls = make()
+    _onlooker = await started(show_progress(calls))
+    await under_a_timeout(lambda: calls)
+
+
 async def as_completed_under_a_timeout(make):
     await under_a_timeout(lambda: asyncio.as_completed(make()))
 
@@ -229,6 +239,7 @@ async def as_completed_under_a_timeout(make):
         under_a_timeout,
         after_a_ctrl_c,
         handed_on_later,
+        beside_an_onlooker,
         pytest.param(as_completed_under_a_timeout, marks=known_bug("K15")),
     ],
 )
