@@ -47,7 +47,8 @@ void DiskCatchUp::offer_some() {
   using enum DiskCandidate::Occasion;
   const auto has_room = [&] {
     return is_new_ ? !write_behind_.has_repaired_waiting()
-                   : write_behind_.unwritten() <= kWriteBehindDepth.operations;
+                   : write_behind_.unwritten() <= kWriteBehindDepth.operations &&
+                         write_behind_.backlog() < 0.5;
   };
   for (size_t left = std::min(slots_left_, kMostDiskRowsPerStep); left > 0 && has_room(); --left) {
     const Copy& copy = copies_.by_slot()[--slots_left_];

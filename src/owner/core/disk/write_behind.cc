@@ -16,13 +16,16 @@ void WriteBehind::offer(const DiskCandidate& candidate) {
   if (in_line_.contains(value.id)) {
     return;
   }
-  const double backlog = static_cast<double>(bytes_in_line_ * kPoolPerDiskBacklog) /
-                         static_cast<double>(context_.identity.pool_bytes);
-  if (is_writing_out_ || admission_.admit(candidate, backlog, context_.now)) {
+  if (is_writing_out_ || admission_.admit(candidate, backlog(), context_.now)) {
     queue(value);
   } else if (candidate.occasion == DiskCandidate::Occasion::kNewKey) {
     context_.counters.disk->skipped_bytes += value.size;
   }
+}
+
+double WriteBehind::backlog() const {
+  return static_cast<double>(bytes_in_line_ * kPoolPerDiskBacklog) /
+         static_cast<double>(context_.identity.pool_bytes);
 }
 
 void WriteBehind::write_out() {

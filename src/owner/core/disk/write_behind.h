@@ -40,6 +40,7 @@ class WriteBehind {
 
   uint64_t finished_writes() const { return finished_writes_; }
   bool has_repaired_waiting() const { return !repaired_.empty(); }
+  double backlog() const;  // Of what may wait. From a half on, offers are turned away.
   // How many copies wait, or are being written.
   size_t unwritten() const { return repaired_.size() + line_.size() + window_.operations(); }
 
