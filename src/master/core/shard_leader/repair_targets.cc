@@ -163,13 +163,20 @@ bool RepairTargets::is_within_terms(const Target& target, const Errand& errand) 
          (errand.terms.may_evict || has_room_to_spare(to, share));
 }
 
+// Only the disk's own heir would hand the place back, and not evict the value.
+bool RepairTargets::displaces_unread_disk(const Target& target, const Errand& errand) const {
+  const std::optional<Incarnation> heir = roster_.heir_of(errand.replaces);
+  return heir && *heir != target.owner && *leases_.fill_of(*heir).lacks_kept_disk;
+}
+
 // Disks hold many times what pools do. So their values go to an owner that cannot write them only
 // while they push nothing out.
 bool RepairTargets::would_flood(const Target& target, const Errand& errand) const {
   using enum protocol::DiskHealth;
   const protocol::Record& record = errand.record;
   const protocol::Fill to = leases_.fill_of(target.owner);
-  if (to.room >= kAmpleRoom || !enforced(Safeguard::kSparePools)) {
+  const bool displaces_nothing = to.room >= kAmpleRoom && !displaces_unread_disk(target, errand);
+  if (displaces_nothing || !enforced(Safeguard::kSparePools)) {
     return false;
   }
   const Roster::Entry* holder = roster_.find(errand.replaces);

@@ -84,6 +84,7 @@ class RepairTargets {
 
   bool suits(const Target& target, const Errand& errand) const;
   bool is_within_terms(const Target& target, const Errand& errand) const;
+  bool displaces_unread_disk(const Target& target, const Errand& errand) const;
   bool would_flood(const Target& target, const Errand& errand) const;
   Percent most_pinned(const Target& target, const Errand& errand) const;
   size_t drawback(const Target& target, const Errand& errand) const;
