@@ -4,14 +4,14 @@
 
 `poolkv-bench replay --workload chat`, on an idle machine of 32 cores, three runs of each commit in turn. Every byte was right.
 
-| | 77d5f522 | 99a9627d |
+| | 77d5f522 | c822e961 |
 |---|---|---|
-| A restore's p99, in ms | 5.36, 5.85, 7.26 | 6.34, 6.21, 6.24 |
-| Its p50 | 1.22, 1.44, 1.40 | 1.34, 1.40, 1.39 |
-| A save's p99 | 19.6, 20.1, 20.1 | 19.9, 21.4, 20.0 |
-| Core-seconds | 18.3, 19.7, 20.4 | 19.2, 20.8, 19.6 |
+| A restore's p99, in ms | 7.03, 6.44, 7.19 | 6.08, 6.57, 8.08 |
+| Its p50 | 1.45, 1.27, 1.34 | 1.36, 1.30, 1.38 |
+| A save's p99 | 20.5, 19.2, 18.5 | 18.0, 18.4, 20.8 |
+| Core-seconds | 20.9, 19.6, 19.5 | 20.1, 18.7, 20.7 |
 
-The median p99 is 7% higher, and within the old range. That is over loopback, where nothing is encrypted. The traces, disks, links between machines and engines were not timed.
+The median p99 is within the old range, and the worst is 12% above it. That is over loopback, where nothing is encrypted. The traces, disks, links between machines and engines were not timed.
 
 ## Availability and formats
 
