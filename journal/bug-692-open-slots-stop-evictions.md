@@ -8,4 +8,6 @@
 
 **The fix.** Only those do.
 
+**The cost.** A flood's undecided puts evict values without a quota, as in 0.2. The unit test that asked for the stall now asks for that.
+
 **The test.** `test_a_batch_of_slots_does_not_wait_for_its_own_commit`

@@ -103,9 +103,9 @@ TEST_F(Quotas, AFloodWaitsForItsOwnUndecidedPutsHoweverLongTheyTake) {
   EXPECT_EQ(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
 }
 
-TEST_F(Quotas, AFloodsUndecidedPutsAlsoSpareThoseWithoutAQuota) {
+TEST_F(Quotas, AFloodsUndecidedPutsStopNoEvictionOfThoseWithoutAQuota) {
   plan({{kFlood, 10}});
-  EXPECT_EQ(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
+  EXPECT_GT(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
 }
 
 TEST_F(Quotas, AFloodsUndecidedPutsDoNotStopAPutWithinItsQuota) {
