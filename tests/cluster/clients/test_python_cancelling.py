@@ -173,10 +173,8 @@ def test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused(
 
     async def cancel_and_reuse(queue):
         with cluster.owners[0].paused():
-            tasks = [
-                asyncio.create_task(helper(queue.put(name, buffer, timeout=None)))
-                for name, buffer in buffers.items()
-            ]
+            calls = [queue.put(*item, timeout=None) for item in buffers.items()]
+            tasks = [asyncio.create_task(helper(call)) for call in calls]
             early = [task.cancel for task in tasks]  # As for `call_later`.
             await asyncio.sleep(0.01)
             for cancel in early if is_bound_early else [task.cancel for task in tasks]:
@@ -186,9 +184,12 @@ def test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused(
                     await task
             for buffer in buffers.values():
                 buffer[:] = b"later"
-        # Before the loop has another turn.
-        ended = []
-        wait_until(lambda: ended.extend(queue.drain()) or len(ended) == len(buffers), "all end")
+
+        def have_all_ended():
+            queue.drain()
+            return all(call.done() for call in calls)
+
+        wait_until(have_all_ended, "they end")  # Before the loop has another turn.
 
     with store.queue() as queue:
         asyncio.run(cancel_and_reuse(queue))
