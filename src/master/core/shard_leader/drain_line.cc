@@ -33,9 +33,15 @@ void DrainLine::review(const Roster& roster, Time now) {
       hopeless_until_[drain.owner] = now + kTimeToHearAll;
     }
   }
-  for (const Roster::Entry& entry : roster.entries) {
-    if (entry.state == OwnerState::kDraining && !leases_.has_epoch(entry.incarnation)) {
-      hopeless_until_[entry.incarnation] = now + kTimeToHearAll;  // For all that this leader knows.
+  // This leader may lack a drain's figures, or have only those from before its latest pins.
+  const std::set<Incarnation> known = std::exchange(known_drains_, {});
+  for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
+    if (state != OwnerState::kDraining) {
+      continue;
+    }
+    known_drains_.insert(owner);
+    if (!known.contains(owner) || !leases_.has_epoch(owner)) {
+      hopeless_until_[owner] = now + kTimeToHearAll;
     }
   }
   if (drains.size() < 2) {

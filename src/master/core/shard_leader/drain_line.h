@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "master/core/membership/fleet_state.h"
 #include "master/core/shard_leader/serving_leases.h"
@@ -37,6 +38,7 @@ class DrainLine {
   const FleetState& fleet_;
   const ServingLeases& leases_;
   std::vector<Incarnation> waiting_;
+  std::set<Incarnation> known_drains_;
   std::map<Incarnation, Time> hopeless_until_;
   Drain first_;
   Time stuck_at_;  // Unless the first has moved some more by then.
