@@ -49,7 +49,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DeparturesTest.ARestart* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
                     RepairsTest.ASourceSends*)
   list(APPEND safeguards write-in-laps)
-  list(APPEND tests *HardStopsAmidClaims*)
+  list(APPEND tests *HardStops*)
   list(APPEND safeguards compare-holdings await-in-doubt)
   list(APPEND tests Audits.OnlyEnded* AuditsInDoubt.*)
   list(APPEND safeguards spare-named-stripes read-notices-first time-posted-revocations)
