@@ -11,8 +11,9 @@ class HardStops : public testing::Test {
   static constexpr uint32_t kSize = 32 * kKiB;
   static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
 
-  explicit HardStops(size_t owners = 2, bool has_keepers = false)
-      : rig_(owners, 2s, has_keepers, 4 * Rig::kPoolBytes) {}
+  explicit HardStops(size_t owners = 2, bool has_keepers = false,
+                     uint64_t disk_bytes = 4 * Rig::kPoolBytes)
+      : rig_(owners, 2s, has_keepers, disk_bytes) {}
 
   static Digest key(uint64_t number) { return {number << 54, number}; }
 
@@ -160,6 +161,21 @@ TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMak
   rig_.give({.action = protocol::Action::kReclaimDisks});
   ASSERT_TRUE(both_go(30s));
   expect_latest_on_both_disks(32);
+}
+
+class HardStopsOnSmallDisks : public HardStops {
+ protected:
+  HardStopsOnSmallDisks() : HardStops(2, /*has_keepers=*/false, Rig::kPoolBytes / 2) {}
+};
+
+TEST_F(HardStopsOnSmallDisks, WhatNoLapFindsRoomForIsEvicted) {
+  put_more(kInAPool * 3 / 4);
+  stop_both();
+  ASSERT_TRUE(both_go(30s));
+  rig_.restart(0, {});
+  rig_.restart(1, {});
+  rig_.pass(5s);
+  EXPECT_GT(count_readable(), kInAPool / 4);
 }
 
 TEST_F(HardStops, AShutdownOutlastsAPauseOfEveryDisk) {
