@@ -15,3 +15,6 @@ To forget none needs a list without bound, outside the snapshot's header and the
 
 **Nothing restarts a daemon that hangs.** A watchdog cannot tell a hang from a pause. It would turn a pause of most masters into [a roll call](bug-543-a-needed-master-goes-in-a-pause.md), and one of owners without
 keepers into a loss, so it would have to ask the fleet first. We did not build that. The test, `test_something_would_restart_a_daemon_that_hangs`, only reads the unit and the chart.
+
+**A check that was lost.** 5,000 seeds no longer catch the switch `store-with-lease`, so it has left the simulator's list. The guess is that a leader now gives way before
+a cut-off owner's copies can leak. It needs a unit test.

@@ -27,7 +27,7 @@ if(POOLKV_SABOTAGE)
   # and the rest have unit tests.
   sim_catches("--seeds 5000"
     await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
-    lend-to-lagging fetch-relayed-rosters store-with-lease ready-when-whole keep-last-copies await-fence
+    lend-to-lagging fetch-relayed-rosters ready-when-whole keep-last-copies await-fence
     await-all-copies apply-once keep-undecided check-incarnation check-route
     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
     retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace

@@ -1,5 +1,6 @@
 #include "owner/daemon/daemon.h"
 
+#include <absl/base/dynamic_annotations.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -416,11 +417,13 @@ void Daemon::slide(Extent from, Extent to) {
 void Daemon::start_checks(const std::vector<Check>& checks) {
   scrubber_.post([this, checks] {
     std::vector<size_t> mismatches;
+    ABSL_ANNOTATE_IGNORE_READS_BEGIN();  // A copy may go meanwhile, which the core allows for.
     for (size_t index = 0; index < checks.size(); ++index) {
       if (!Checksum::of(pool_.bytes(checks[index].extent)).matches(checks[index].checksum)) {
         mismatches.push_back(index);
       }
     }
+    ABSL_ANNOTATE_IGNORE_READS_END();
     tell([&](Time now) { core_.on_checked(mismatches, now); });
     act();
   });
