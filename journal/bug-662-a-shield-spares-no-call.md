@@ -9,3 +9,5 @@
 **The fix.** The new task takes the maker's place, [once it has awaited one of its calls](bug-690-an-onlooker-takes-a-call.md).
 
 **The test.** `test_a_shielded_task_finishes_the_calls_that_it_was_given`
+
+**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix, and test_python_unawaited.py has these cases.

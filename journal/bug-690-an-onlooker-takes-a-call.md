@@ -11,3 +11,5 @@
 **The cost.** A shielded task that has yet to get to its first call loses them at its maker's cancellation. They fail as by a timeout, which is the safe side.
 
 **The test.** `test_a_cancellation_ends_the_calls_that_its_task_has_yet_to_await[beside_an_onlooker]`
+
+**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix, and test_python_unawaited.py has these cases.

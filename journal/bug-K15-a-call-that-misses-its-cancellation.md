@@ -6,11 +6,18 @@
 
 **The cause.** A call starts when it is made, and heard of a cancellation only through its own `await`.
 
-**The fix.** Before a new task's first step, `_unawaited.py` looks in its arguments for calls with buffers that nothing has awaited. If the task ends cancelled and that is still so, they give their buffers back before anybody hears of it.
-To start calls only when awaited would break 0.2's programs that overlap or poll them. To copy at once would block the loop, and does nothing for reads. A dropped `Pending` is no sign, since the traceback keeps it.
+**The first fixes** guessed which task owned a call. They searched new tasks' arguments, and replaced their `cancel`. Bugs [550](bug-550-a-cancellation-is-seen-too-soon.md), [661](bug-661-calls-miss-a-cancellation.md), [662](bug-662-a-shield-spares-no-call.md) and [690](bug-690-an-onlooker-takes-a-call.md) were wrong guesses, and queues and attributes stayed out of sight. All that code is gone.
 
-**What stays.** A call that reaches a task through an object or a queue belongs to no task until it is awaited. Nothing can tell it from one that is meant to go on, and [to pause all such calls](bug-550-a-cancellation-is-seen-too-soon.md) would hang others. `test_a_call_is_cancelled_with_a_task_that_took_it_from_a_queue` is expected to fail.
+**The fix.** A call that is made in a running loop need not hear of a cancellation. A write copies its values before it returns, so no program can have later bytes saved. A read touches its buffers only once its result is asked for. Its thread waits up to 2 ms for the `await`, and otherwise reads into memory of its own. That time decides only whether there is a second copy.
 
-**The cost.** A Python call for each queued call with buffers, and a pass over the loop's tasks after a step that leaves one unawaited. It was not measured.
+| What lost | Why |
+|---|---|
+| Start or copy only when awaited | 0.2's programs overlap calls, poll them, or never await a save. |
+| Copy a write at the end of its maker's step, unless it is awaited by then | Tasks that were ready run before that. And a helper under `as_completed` awaits, yet is never cancelled. |
+| Make a `Pending` a future, so that `wait` and `as_completed` make no task | `ensure_future(call)` would be the call itself. In 0.2, to await that after a cancellation raises, while the call gives its outcome. |
 
-**The tests.** `test_a_call_is_cancelled_with_a_task_that_never_awaited_it` and `test_a_call_that_another_task_awaits_outlives_a_cancelled_one`.
+**What stays.** `wait`, `as_completed` and `shield` leave their tasks running, and those await their reads. A program may go back to such a task and use the bytes, and `await` on a finished task runs no code of ours. So the buffers must be full when it ends. Until then that program is the same as one that has reused them. asyncio's own `sock_recv_into` does as we do. Likewise, an `await` after the reuse looks like that of a shielded job that gets to its next read. The first fixes had ended some such reads, and with them the reads of sound programs.
+
+**The cost.** A write in a loop takes its size in memory again, and holds the loop up. In three alternating runs on a busy machine, a put of 32 MiB did so for 7 to 11 ms, against 0.1, and took 26 to 30 ms in all, against 13 to 17. One of 1 MiB took 7 to 8 ms, against 4 to 5. An awaited read of 32 MiB took 2 to 3 ms, as before.
+
+**The tests.** test_python_unawaited.py. Two cases of `test_a_read_leaves_reused_buffers_alone` are expected to fail.

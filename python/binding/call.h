@@ -21,10 +21,13 @@ class Call {
   // Gives the caller's buffers back, and makes the result a Python object.
   virtual void settle() = 0;
 
-  // Only once the call can no longer touch them.
-  void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
+  // Whoever awaits it will interrupt it at a cancellation.
+  virtual void on_awaited() {}
+  // Once it can no longer touch the caller's buffers.
+  virtual void on_interrupted() { return_buffers(); }
+  // After it has settled, and before the caller learns its result.
+  virtual void deliver() {}
 
-  bool has_buffers() const { return !loans_.empty(); }
   bool is_settled() const { return result_.is_valid(); }
 
   nb::object result() const {
@@ -36,6 +39,8 @@ class Call {
   }
 
  protected:
+  void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
+
   nb::object result_;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/guarded_read.h"
 #include "binding/memoryviews.h"
 #include "binding/slot.h"
 
@@ -41,15 +42,27 @@ nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Second
   KeyList list(keys);
   Loans loans;
   auto lent = borrow_values<MutableByteSpan>(buffers, list, "buffers", loans);
+  if (self.may_miss_cancellation()) {
+    return self.start(std::make_shared<GuardedRead<method>>(self.client(), std::move(list),
+                                                            std::move(lent), std::move(loans)),
+                      to_timeout(seconds));
+  }
   auto work = [list = std::move(list), lent = std::move(lent)](Client& client, Timeout timeout) {
     return (client.*method)(list.keys(), lent, timeout);
   };
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
-auto putting(nb::handle keys, nb::handle values, PutOptions options, Loans& loans) {
+BufferList<ByteSpan> take_values(const Calls& self, nb::handle values, const KeyList& keys,
+                                 const char* argument, Loans& loans) {
+  return self.may_miss_cancellation() ? copy_values(values, keys, argument, loans)
+                                      : borrow_values<ByteSpan>(values, keys, argument, loans);
+}
+
+auto putting(const Calls& self, nb::handle keys, nb::handle values, PutOptions options,
+             Loans& loans) {
   KeyList list(keys);
-  auto lent = borrow_values<ByteSpan>(values, list, "values", loans);
+  auto lent = take_values(self, values, list, "values", loans);
   return
       [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout timeout) {
         return client.put_many_from(list.keys(), lent, options, timeout);
@@ -88,14 +101,15 @@ auto single(Work batch) {
 nb::object put(Calls& self, nb::handle key, nb::handle data, bool pin, bool if_absent,
                Seconds seconds) {
   Loans loans;
-  auto work = single(putting(nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent}, loans));
+  auto work =
+      single(putting(self, nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent}, loans));
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
 nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, bool if_absent,
                     Seconds seconds) {
   Loans loans;
-  auto work = putting(keys, values, {pin, if_absent}, loans);
+  auto work = putting(self, keys, values, {pin, if_absent}, loans);
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
@@ -104,7 +118,7 @@ nb::object save(Calls& self, nb::handle keys, nb::handle blocks, Seconds seconds
   const SaveOptions options{patience ? std::optional(to_timeout(patience)) : std::nullopt};
   KeyList list(keys);
   Loans loans;
-  auto lent = borrow_values<ByteSpan>(blocks, list, "blocks", loans);
+  auto lent = take_values(self, blocks, list, "blocks", loans);
   auto work = [list = std::move(list), lent = std::move(lent), options](Client& client,
                                                                         Timeout timeout) {
     return client.save_from(list.keys(), lent, options, timeout);

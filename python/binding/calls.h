@@ -24,9 +24,11 @@ class Calls {
   // Raises once this is closed.
   Client& client();
 
- private:
   virtual nb::object start(std::shared_ptr<Call> call, Timeout timeout) = 0;
+  // Whether the caller may see a cancellation of which a call that is made now would not hear.
+  virtual bool may_miss_cancellation() const { return false; }
 
+ private:
   std::optional<Client> client_;
 };
 

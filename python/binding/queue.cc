@@ -50,7 +50,7 @@ class PyQueue final : public Calls {
     return nb::int_(duplicate);
   }
 
-  std::vector<Ticket> drain() {
+  std::vector<Ticket> drain(bool delivers) {
     std::vector<Ticket> tickets = queue().drain();
     // All are taken first: giving a buffer back can let another thread in, which may close this.
     Running completed;
@@ -59,6 +59,9 @@ class PyQueue final : public Calls {
     }
     for (const auto& [ticket, call] : completed) {
       call->settle();
+      if (delivers) {
+        call->deliver();
+      }
     }
     return tickets;
   }
@@ -67,7 +70,7 @@ class PyQueue final : public Calls {
     if (queue_) {
       queue_->interrupt(ticket);
     }
-    call.return_buffers();
+    call.on_interrupted();
   }
 
   void close() override {
@@ -112,16 +115,11 @@ class PyQueue final : public Calls {
     const Ticket ticket =
         queue().post(timeout, [raw = call.get()](Timeout left) { raw->run(left); });
     running_.emplace(ticket, call);
-    nb::object pending = nb::cast(PyPending{nb::find(this), ticket, call});
-    if (call->has_buffers()) {
-      try {
-        asyncio_support().attr("on_lent")(pending);
-      } catch (const nb::python_error&) {  // From a signal's handler. The caller gets no Pending.
-        interrupt(ticket, *call);
-        throw;
-      }
-    }
-    return pending;
+    return nb::cast(PyPending{nb::find(this), ticket, call});
+  }
+
+  bool may_miss_cancellation() const override {
+    return !nb::module_::import_("asyncio").attr("_get_running_loop")().is_none();
   }
 
   client::ForkGuard fork_guard_;
@@ -133,6 +131,7 @@ nb::object result_of(const PyPending& pending) {
   if (!pending.call->is_settled()) {
     raise_invalid("this call is not done; await it, or wait for drain() to give its ticket");
   }
+  pending.call->deliver();
   return pending.call->result();
 }
 
@@ -162,8 +161,10 @@ it is done.)")
           nb::arg("keys"), timeout_argument(), "The same as a Client's, for `async for`.")
       .def("fileno", &PyQueue::fileno, "Readable while `drain` has something to give.")
       .def("_duplicate_fileno", &PyQueue::duplicate_fileno)
-      .def("drain", &PyQueue::drain,
-           "The tickets of the calls that have completed since the last time. Never waits.");
+      .def("_drain_for_loop", [](PyQueue& self) { return self.drain(/*delivers=*/false); })
+      .def(
+          "drain", [](PyQueue& self) { return self.drain(/*delivers=*/true); },
+          "The tickets of the calls that have completed since the last time. Never waits.");
 
   nb::class_<PyPending>(module, "Pending", nb::is_generic(), "A call that a Queue has started.")
       .def_ro("queue", &PyPending::queue)
@@ -174,6 +175,7 @@ it is done.)")
       .def("result", &result_of, "Returns or raises what the blocking call would have.")
       .def("interrupt", &interrupt,
            "Makes the call end soon, as if its time had run out. Its buffers are yours at once.")
+      .def("_on_awaited", [](const PyPending& self) { self.call->on_awaited(); })
       .def("__await__",
            [](nb::handle self) { return asyncio_support().attr("wait")(self).attr("__await__")(); })
       // With these it is a coroutine, so a task that is cancelled before it starts tells it so.

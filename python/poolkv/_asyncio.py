@@ -13,7 +13,6 @@ from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
-from poolkv import _unawaited
 from poolkv._core import Pending, Queue, Stream, View
 from poolkv.errors import InvalidArgument
 
@@ -57,7 +56,7 @@ class _Watcher:
 
     def _drain(self, fd: int) -> None:
         try:
-            self.wake(self._queue.drain())
+            self.wake(self._queue._drain_for_loop())
         except InvalidArgument:  # Another thread is closing the queue, and then stops this.
             self.loop.remove_reader(fd)
         except BaseException:  # The queue gives no ticket twice.
@@ -94,7 +93,7 @@ def _watcher_of(queue: Queue) -> _Watcher:
 
 
 def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
-    _unawaited.on_awaited(pending)
+    pending._on_awaited()
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
     watcher.watch(pending).append(waiter)
@@ -108,11 +107,6 @@ def abandon(pending: Pending[Any]) -> None:
         # do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
             _watcher_of(pending.queue).watch(pending)
-
-
-def on_lent(pending: Pending[Any]) -> None:
-    """A call with buffers has been made."""
-    _unawaited.on_made(pending, abandon)
 
 
 async def wait(pending: Pending[T]) -> T:

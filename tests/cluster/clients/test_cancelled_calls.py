@@ -69,17 +69,14 @@ def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
             return all(buffer == b"x" * MIB for buffer in buffers[:-1])
         return metric(owner, "cached_bytes") == len(batch) * MIB
 
-    async def read_and_cancel(queue) -> None:
+    with cluster.connect(0).queue() as queue:
         asked = [*batch, stopped]
         call = (
             queue.get_many_into(asked, buffers, None)
             if into_buffers
             else queue.get_many(asked, None)
         )
-        await cancel_once(has_fetched_them, call)
-
-    with cluster.connect(0).queue() as queue:
-        asyncio.run(read_and_cancel(queue))
+        asyncio.run(cancel_once(has_fetched_them, call))
     assert not any(writer.delete_many(batch, timeout=PATIENCE))
     for each in cluster.owners:
         wait_until(is_holding(each, 0), "the deleted blocks are freed")
@@ -94,12 +91,9 @@ def test_a_key_that_waits_holds_up_no_second_try_for_another(halted):
     put_eventually(writer, key, b"new")
     buffers = [bytearray(3), bytearray(3)]
 
-    async def read_and_cancel(queue) -> None:
-        call = queue.get_many_into([key, stopped], buffers, None)
-        await cancel_once(lambda: buffers[0] == b"new", call)
-
     with reader.queue() as queue:
-        asyncio.run(read_and_cancel(queue))
+        call = queue.get_many_into([key, stopped], buffers, None)
+        asyncio.run(cancel_once(lambda: buffers[0] == b"new", call))
 
 
 def test_a_cancelled_put_gives_its_room_back(halted):

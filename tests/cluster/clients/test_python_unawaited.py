@@ -1,0 +1,271 @@
+"""A cancellation may never reach a call, though the caller sees it and reuses the buffers."""
+
+import asyncio
+import select
+from collections import OrderedDict, deque
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+
+import poolkv
+from harness import PATIENCE, read, wait_until
+from known_bugs import known_bug, promise
+
+
+async def in_turn(calls):
+    for call in calls:
+        await call
+
+
+async def never_getting_to(calls):
+    await asyncio.Event().wait()  # As for a semaphore.
+    await in_turn(calls)
+
+
+async def before_a_helper_starts(make):
+    calls = OrderedDict(all=deque(make()))
+
+    async def helper():
+        await asyncio.gather(*calls["all"])
+
+    task = asyncio.create_task(helper())
+    task.cancel()
+    await task
+
+
+async def before_helpers_get_to_them(make):
+    tasks = [asyncio.create_task(never_getting_to([call])) for call in make()]
+    for task in tasks:
+        asyncio.get_running_loop().call_later(0.01, task.cancel)
+    for task in tasks:
+        with suppress(asyncio.CancelledError):
+            await task
+
+
+async def under_a_timeout(make):
+    async with asyncio.timeout(0.01):
+        await in_turn(make())
+
+
+async def after_a_ctrl_c(make):
+    asyncio.current_task().cancel()  # As `asyncio.run` does, while the task computes.
+    await in_turn(make())
+
+
+async def handed_on_later(make):
+    async def hand_on(calls):
+        await asyncio.sleep(0.01)
+        await asyncio.wait_for(in_turn(calls["all"]), 0.01)
+
+    await asyncio.create_task(hand_on({"all": make()}))
+
+
+async def through_an_attribute(make):
+    async def helper(job):
+        await never_getting_to(job.calls)
+
+    task = asyncio.create_task(helper(SimpleNamespace(calls=make())))
+    asyncio.get_running_loop().call_later(0.01, task.cancel)
+    await task
+
+
+async def through_a_queue(make):
+    async def consumer(jobs):
+        await never_getting_to(await jobs.get())
+
+    task = asyncio.create_task(consumer(jobs := asyncio.Queue()))
+    await asyncio.sleep(0)
+    jobs.put_nowait(make())
+    asyncio.get_running_loop().call_later(0.01, task.cancel)
+    await task
+
+
+async def beside_an_onlooker(make):
+    async def show_progress(calls):
+        while not all(call.done() for call in calls):
+            await asyncio.sleep(0.001)
+
+    calls = make()
+    _onlooker = asyncio.gather(show_progress(calls))
+    await under_a_timeout(lambda: calls)
+
+
+async def as_completed_under_a_timeout(make):
+    await under_a_timeout(lambda: asyncio.as_completed(make()))
+
+
+async def wait_under_a_timeout(make):
+    await under_a_timeout(lambda: [asyncio.wait([*map(asyncio.ensure_future, make())])])
+
+
+async def a_shielded_task_under_a_timeout(make):
+    await under_a_timeout(lambda: [asyncio.shield(in_turn(make()))])
+
+
+LEAVE_THEM_UNAWAITED = [
+    before_a_helper_starts,
+    before_helpers_get_to_them,
+    under_a_timeout,
+    after_a_ctrl_c,
+    handed_on_later,
+    through_an_attribute,
+    through_a_queue,
+    beside_an_onlooker,
+]
+LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout]
+
+
+@pytest.fixture
+def buffers(key):
+    return {f"{key} {number}": bytearray(b"given") for number in range(3)}
+
+
+async def ended(queue, calls):
+    """Without asking for their results."""
+    async with asyncio.timeout(PATIENCE):
+        while not all(call.done() for call in calls):
+            await queue.get("absent", timeout=PATIENCE)
+
+
+@pytest.fixture
+def cancel_and_reuse(cluster, store, buffers):
+    def run(cancelled, call):
+        calls = []
+
+        def make():
+            calls.extend(call(queue, *item) for item in buffers.items())
+            return calls
+
+        async def main():
+            with cluster.owners[0].paused():  # So that no call can end by itself.
+                with suppress(asyncio.CancelledError, TimeoutError):
+                    await cancelled(make)
+                for buffer in buffers.values():
+                    buffer[:] = b"later"
+            await ended(queue, calls)
+
+        with store.queue(max_threads=1) as queue:
+            asyncio.run(main())
+        return calls
+
+    return run
+
+
+def put(queue, name, buffer):
+    return queue.put(name, buffer, timeout=None)
+
+
+@pytest.mark.parametrize("cancelled", LEAVE_THEM_UNAWAITED + LEAVE_THEIR_TASKS_RUNNING)
+def test_a_write_saves_only_the_bytes_that_it_was_given(
+    elsewhere, buffers, cancel_and_reuse, cancelled
+):
+    for name, call in zip(buffers, cancel_and_reuse(cancelled, put), strict=True):
+        expected = None
+        with suppress(poolkv.Refused):
+            call.result()
+            expected = b"given"
+        assert read(elsewhere, name) == expected
+
+
+def test_a_shielded_task_finishes_the_calls_that_it_was_given(store, buffers, cancel_and_reuse):
+    def save(queue, name, buffer):
+        return queue.save([name], [[b"", memoryview(buffer).toreadonly()]], timeout=None)
+
+    cancel_and_reuse(a_shielded_task_under_a_timeout, save)
+    assert [read(store, name) for name in buffers] == [b"given"] * len(buffers)
+
+
+@pytest.mark.parametrize(
+    "cancelled",
+    LEAVE_THEM_UNAWAITED
+    + [pytest.param(each, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
+)
+def test_a_read_leaves_reused_buffers_alone(elsewhere, buffers, cancel_and_reuse, cancelled):
+    def get_behind_a_miss(queue, name, buffer):  # A local hit would not need the owner.
+        return queue.get_many_into(["absent", name], [[], buffer], timeout=None)
+
+    assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
+    cancel_and_reuse(cancelled, get_behind_a_miss)
+    with promise():
+        assert [*buffers.values()] == [b"later"] * len(buffers)
+
+
+@pytest.mark.parametrize("spare", [asyncio.shield, asyncio.ensure_future])
+def test_a_call_that_another_task_awaits_outlives_a_cancelled_one(cluster, store, key, spare):
+    async def cancel_one(queue):
+        with cluster.owners[0].paused(), suppress(TimeoutError):
+            other = spare(pending := put(queue, key, bytearray(b"given")))
+            async with asyncio.timeout(0.01):
+                await asyncio.create_task(never_getting_to([pending]))
+        await other
+
+    with store.queue() as queue:
+        asyncio.run(cancel_one(queue))
+    assert read(store, key) == b"given"
+
+
+def finished_unawaited(queue, pending):
+    assert select.select([queue], [], [], PATIENCE)[0]
+    return pending
+
+
+async def by_awaiting(_queue, pending):
+    await pending
+
+
+async def by_its_result(queue, pending):
+    await ended(queue, [pending])
+    pending.result()
+
+
+async def by_polling(queue, pending):
+    wait_until(lambda: pending.ticket in queue.drain(), "it ends")
+
+
+@pytest.mark.parametrize("take", [by_awaiting, by_its_result, by_polling])
+@pytest.mark.parametrize("method", ["get_many_into", "restore_into"])
+def test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then(store, chain, method, take):
+    assert not any(store.put_many(chain[:2], [b"first", b"two"], timeout=PATIENCE))
+    memory = memoryview(bytearray(b"." * 16))
+
+    async def restore(queue):
+        lent = [[memory[8:11], memory[:0], memory[:4]], memory[4:8], memory[11:]]
+        pending = finished_unawaited(queue, getattr(queue, method)(chain[:3], lent, PATIENCE))
+        await take(queue, pending)
+        return pending
+
+    with store.queue() as queue:
+        pending = asyncio.run(restore(queue))
+    assert memory == b"st..two.fir....."
+    memory[:] = bytes(16)
+    assert pending.result()[:2] == [5, 3]
+    assert memory == bytes(16)
+
+
+def test_a_read_that_is_taken_late_still_refuses_overlapping_buffers(store, chain):
+    assert not any(store.put_many(chain[:2], [b"first", b"other"], timeout=PATIENCE))
+    memory = memoryview(bytearray(8))
+
+    async def get(queue):
+        lent = [memory[:5], memory[3:]]
+        return await finished_unawaited(queue, queue.get_many_into(chain[:2], lent, PATIENCE))
+
+    with store.queue() as queue:
+        assert {*map(type, asyncio.run(get(queue)))} == {int, poolkv.InvalidArgument}
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_an_interrupted_read_gives_no_size_for_bytes_that_it_never_brought(store, key, is_drained):
+    store.put(key, b"value", timeout=PATIENCE)
+    buffer = bytearray(b"given")
+
+    async def restore(queue):
+        pending = finished_unawaited(queue, queue.restore_into([key], [buffer], PATIENCE))
+        if is_drained:
+            await ended(queue, [pending])
+        pending.interrupt()
+        return await pending
+
+    with store.queue() as queue:
+        assert (asyncio.run(restore(queue)), buffer) == ([], b"given")
