@@ -34,9 +34,8 @@ def run_command(options):
     if options.faults:
         chosen = [FAULTS_BY_NAME[name] for name in options.faults]
         scenario = dataclasses.replace(scenario, run=functools.partial(storm, faults=chosen))
-    shape = dataclasses.replace(
-        scenario.shape, spin=options.spin, encrypt_data=options.encrypt_data
-    )
+    encrypt_data = scenario.shape.encrypt_data or options.encrypt_data
+    shape = dataclasses.replace(scenario.shape, spin=options.spin, encrypt_data=encrypt_data)
     scenario = dataclasses.replace(scenario, shape=shape)
     run(scenario, options.build / "bin", options.record, options.seed, options.seconds)
     check_command(options)
@@ -114,8 +113,8 @@ def parser() -> argparse.ArgumentParser:
     add("--scenario", choices=SCENARIOS, default="storm")
     add("--seconds", type=float, default=60, help="start no new round of faults after this")
     add("--faults", nargs="+", choices=FAULTS_BY_NAME, help="a storm of only these instead")
-    # Both are off as they are in a fleet: src/service/daemon.h and src/owner/daemon/options.h say
-    # why. Turn them on to check those paths too, as journal/independent-check.md did.
+    # Spinning is off as in a fleet: src/service/daemon.h says why. Most scenarios have plain links,
+    # since only those have direct reads. journal/independent-check.md has runs with both on.
     add("--spin", default="0", help="for every daemon")
     add("--encrypt-data", action="store_true", help="for every owner")
     command(check_command, "record", "--build")

@@ -591,6 +591,7 @@ FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)
 SMALL_POOLS = Shape(pool="24MiB")
 FLOOD = Crew("flood", threads=16, pause=0.2)
 RELAYED = Shape(relayed=True)
+ENCRYPTED = Shape(encrypt_data=True)  # As a fleet with credentials is by default.
 RACERS = (
     Crew("watcher", threads=2, pause=0.003),
     Crew("overwriter", threads=6, pause=0.15),
@@ -644,6 +645,8 @@ SCENARIOS = {
     ),
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
+    "encrypted-processes": Scenario(tour(process), ENCRYPTED),
+    "encrypted-network": Scenario(tour(network), ENCRYPTED),
     "disks": Scenario(tour(disk)),
     "storm": Scenario(storm),
     "storm-r3": Scenario(storm, FIVE_MASTERS),
