@@ -35,6 +35,7 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | Test | Cause | Cure |
 |---|---|---|
 | `MorePullsThanASourceTakesAtOnceFailNoLink`, under ThreadSanitizer | Since `026faa97`, a link counted as within a chunk while its listener ran. One that brought tiny values slowly then looked clogged. | It leaves the chunk first. The test failed in three runs of three, and then passed. |
+| `Lifetime.CallsCarryOnWithTheNextOwner` (K51), in 3 runs of 600 on overloaded cores | The test. A client fails its calls to a dead owner first, and ends its local hits a moment later. A hit in between is as right as one before the death was noticed, since the serving lease still runs. | It waits for the hits to end. |
 | `snapshot_file_fuzzer` | A snapshot could name any format as the fleet's, and the next write then stopped the master. | The codec refuses such a field. |
 | `test_slow_readers.py` | Its set-up deleted each value that was placed on the reader. That restored the tie, so the reader was chosen for ever. | Those values stay until the set-up has its own. |
 | `trickles` | Requests went at 64 bytes for each 200 ms, and came up to 3 s late. Late answers kept the source from counting as silent. We first blamed spoiled stripes (`6ebc615e`), but it failed again. | A link whose window stays under 1 KiB for two sweeps is replaced. With the fault made longer, no get failed in nine runs; before, some did in four of six. |

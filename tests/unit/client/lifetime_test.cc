@@ -69,6 +69,8 @@ TEST_F(Lifetime, CallsCarryOnWithTheNextOwner) {
 
   owner_.reset();
   EXPECT_THAT(commit.get(), FailsWith(kOutcomeUnknown, "lost"));
+  // Hits end a moment after the calls. The serving lease keeps those in between right.
+  ASSERT_TRUE(eventually([&] { return !client_.get_if_local("old"); }));
   EXPECT_THAT(client_.get("old", 20ms), FailsWith(kRetry, "gone"));
   EXPECT_THAT(client_.put("old", {}, {}, 20ms), FailsWith(kRefused, "gone"));
 
