@@ -106,6 +106,7 @@ void Deposit::clear() {
 
 void Deposit::start(Receipt& receipt) {
   receipt_ = &receipt;
+  changed_.insert(kReceiptParcel);
   flush();
 }
 
@@ -138,7 +139,10 @@ void Deposit::tend() {
 void Deposit::send_all_again() {
   keepers_receipt_ = entropy() | 1;
   owes_clear_ = true;
-  changed_ = {kReceiptParcel};
+  changed_.clear();
+  if (receipt_ != nullptr) {  // A keeper lingers for any parcel.
+    changed_.insert(kReceiptParcel);
+  }
   for (const auto& [id, parcel] : parcels_) {
     changed_.insert(id);
   }
