@@ -40,7 +40,9 @@ void check_owners_zones(const FleetStatus& status, Warnings& found) {
     found.push_back(fmt::format("owners without a --zone: {}", some_of(without)));
   }
   if (status.in_one_zone > 0) {
-    found.push_back(fmt::format("{} values have all their copies in one zone", status.in_one_zone));
+    found.push_back(
+        fmt::format("{} values have all their copies in one zone, or are yet to be counted",
+                    status.in_one_zone));
   }
 }
 

@@ -141,5 +141,19 @@ TEST_F(Zones, APutThatSharesAZoneIsNoticedAndOwnersWithoutOneShareNone) {
   EXPECT_EQ(shortfall_.in_one_zone(), 1);
 }
 
+TEST_F(Zones, ValuesThatNoLapHasCountedDoNotPassForSpread) {
+  const std::array owners{add("a"), add("a"), add("b")};
+  put({owners[0], owners[2]});
+  Shortfall new_leaders(state_, leases_, Time{});
+  EXPECT_EQ(new_leaders.in_one_zone(), 1);
+  new_leaders.step(Time{1h});
+  EXPECT_EQ(new_leaders.in_one_zone(), 0);
+
+  const Digest key{1, 2};
+  state_.apply(index_, protocol::Put{{key, {owners[0], ++puts_}, kKiB}, {owners[0], owners[1]}});
+  new_leaders.on_record_changed(key);
+  EXPECT_EQ(new_leaders.in_one_zone(), 1);
+}
+
 }  // namespace
 }  // namespace poolkv::master

@@ -11,19 +11,24 @@ constexpr int kPagesCountedPerStep = 64;
 }  // namespace
 
 void Shortfall::step(Time now) {
-  is_lap_owed_ |= zones_.review();
+  const ZoneSpread::Change change = zones_.review();
+  is_lap_owed_ |= change != ZoneSpread::Change::kNone;
+  if (change == ZoneSpread::Change::kOfSomeHoldersZone) {
+    this_lap_.has_present_zones = last_lap_.has_present_zones = false;
+  }
   const bool is_informed = find_stranded() || now >= began_ + protocol::kServingLease;
   const bool is_whole = unusable_copies() == 0;
   whole_under_ = is_whole && is_informed ? std::optional(state_.roster().version) : std::nullopt;
   if (is_whole && !may_lack_zones()) {
     next_page_ = 0;
-    this_lap_ = last_lap_ = {};
+    this_lap_ = last_lap_ = {.has_present_zones = !zones_.is_all_one_zone()};
     return;
   }
   if (is_whole) {
     this_lap_.degraded = last_lap_.degraded = 0;
   }
   is_lap_owed_ = is_lap_owed_ && next_page_ > 0;
+  this_lap_.has_present_zones |= next_page_ == 0;
   if (next_page_ == 0 && is_informed) {
     this_lap_.readable_under = state_.roster().version;
   }
@@ -66,10 +71,16 @@ void Shortfall::on_record_changed(const Digest& key) {
       state_.roster().is_degraded(state_.records().find(key)->holders)) {
     whole_under_.reset();  // At once, since an heir would give its predecessor up on that word.
   }
-  if (!is_lap_owed_ && zones_.has_zones()) {
-    const protocol::Holders& holders = state_.records().find(key)->holders;
-    is_lap_owed_ = zones_.is_in_one_zone(holders) || zones_.could_be_wider(holders);
+  if (!zones_.has_zones()) {
+    return;
   }
+  const protocol::Holders& holders = state_.records().find(key)->holders;
+  if (zones_.is_in_one_zone(holders)) {
+    ++last_lap_.in_one_zone;
+    this_lap_.in_one_zone += next_page_ > 0 ? 1 : 0;  // It may have passed the record.
+    is_lap_owed_ = true;
+  }
+  is_lap_owed_ = is_lap_owed_ || zones_.could_be_wider(holders);
 }
 
 bool Shortfall::may_lack_zones() const {
@@ -95,7 +106,8 @@ uint64_t Shortfall::in_one_zone() const {
     copies += count;
   }
   const uint64_t all = copies > state_.records().size() ? state_.records().size() : 0;
-  return zones_.is_all_one_zone() ? all : std::min(all, last_lap_.in_one_zone);
+  const bool is_uncounted = zones_.has_zones() && !last_lap_.has_present_zones;
+  return zones_.is_all_one_zone() || is_uncounted ? all : std::min(all, last_lap_.in_one_zone);
 }
 
 // The counts of copies are always current, and bound it. With one owner away they settle it.

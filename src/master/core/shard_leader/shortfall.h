@@ -12,7 +12,9 @@ namespace poolkv::master {
 class Shortfall {
  public:
   Shortfall(const ShardState& state, const ServingLeases& leases, Time now)
-      : state_(state), leases_(leases), began_(now), zones_(state.roster()) {}
+      : state_(state), leases_(leases), began_(now), zones_(state.roster()) {
+    zones_.review();
+  }
 
   void step(Time now);
   void on_record_changed(const Digest& key);
@@ -27,8 +29,9 @@ class Shortfall {
   // lies, so none of theirs counts. Sorted.
   std::span<const Incarnation> stranded() const { return stranded_; }
 
-  // These two are as of the last lap.
+  // Never too few: all values until a lap has counted them under the present zones.
   uint64_t in_one_zone() const;
+  // As of the last lap.
   bool could_any_be_wider() const { return last_lap_.could_be_wider > 0; }
   const ZoneSpread& zones() const { return zones_; }
 
@@ -37,6 +40,7 @@ class Shortfall {
     uint64_t degraded = 0;
     uint64_t in_one_zone = 0;
     uint64_t could_be_wider = 0;
+    bool has_present_zones = false;
     std::optional<LogIndex> readable_under;
   };
 
@@ -52,7 +56,7 @@ class Shortfall {
   ZoneSpread zones_;
   std::vector<Incarnation> stranded_;
   std::optional<LogIndex> whole_under_;
-  bool is_lap_owed_ = false;  // Copies may have come to share a zone since this one began.
+  bool is_lap_owed_ = true;  // Copies may have come to share a zone since this one began.
   size_t next_page_ = 0;
   Counts this_lap_;
   Counts last_lap_;

@@ -7,9 +7,9 @@ namespace poolkv::master {
 using protocol::named;
 using protocol::ZoneId;
 
-bool ZoneSpread::review() {
+ZoneSpread::Change ZoneSpread::review() {
   if (std::exchange(reviewed_, roster_.rank()) == roster_.rank()) {
-    return false;
+    return Change::kNone;
   }
   std::set<ZoneId> all;
   std::set<ZoneId> live;
@@ -22,7 +22,20 @@ bool ZoneSpread::review() {
   has_owner_without_ = all.erase(ZoneId::kNone) > 0;
   zones_ = all.size();
   live_zones_ = live.size();
-  return true;
+  return has_any_holder_moved() ? Change::kOfSomeHoldersZone : Change::kOfRoster;
+}
+
+// An heir takes its predecessors' copies into its own zone.
+bool ZoneSpread::has_any_holder_moved() {
+  std::erase_if(reviewed_zones_, [&](const auto& it) { return !roster_.keeper_of(it.first); });
+  for (const Roster::Entry& entry : roster_.entries) {
+    reviewed_zones_.emplace(entry.incarnation, *entry.zone);
+  }
+  bool has_any = false;
+  for (auto& [holder, zone] : reviewed_zones_) {
+    has_any |= std::exchange(zone, zone_of(holder)) != zone_of(holder);
+  }
+  return has_any;
 }
 
 ZoneId ZoneSpread::zone_of(Incarnation owner) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "master/core/membership/roster.h"
 
 namespace poolkv::master {
@@ -9,8 +11,10 @@ class ZoneSpread {
  public:
   explicit ZoneSpread(const Roster& roster) : roster_(roster) {}
 
-  // Call it after the roster may have changed. True if it has.
-  bool review();
+  enum class Change { kNone, kOfRoster, kOfSomeHoldersZone };
+
+  // Call it after the roster may have changed.
+  Change review();
   bool has_zones() const { return zones_ > 0; }
   bool is_all_one_zone() const { return zones_ == 1 && !has_owner_without_; }
 
@@ -23,8 +27,11 @@ class ZoneSpread {
   bool could_be_wider(const protocol::Holders& holders) const;
 
  private:
+  bool has_any_holder_moved();
+
   const Roster& roster_;
   Roster::Rank reviewed_;
+  std::map<Incarnation, protocol::ZoneId> reviewed_zones_;
   size_t zones_ = 0;
   size_t live_zones_ = 0;
   bool has_owner_without_ = false;
