@@ -11,8 +11,12 @@ SGLang's second transfer for one pool also no longer hides the failure of its fi
 
 Keys also cover the bytes of the engine's package and of its plugins' packages, since a patch leaves the version alone. A layer whose kernel takes its weights is named by all the parameters that it had then, so a scale that is written later passes for no loaded one. So too are SGLang's `w_kc` and `w_vc`, which are no parameters, and which a direct update leaves stale.
 
-**What stays.** No key sees a patch of a library under the engine, or one that a launcher makes in memory. To name the libraries would part servers at every update of one of some hundreds, and a patch in memory has no bytes that are the same in two processes.
+Keys now cover the libraries too: NumPy, Numba, and each installed package that the engine or a plugin imports and that imports PyTorch, but for a few that were judged harmless. Imports are read from the source, since equal servers import different modules, as when one finds its kernels compiled. Files that a library builds into its own folder do not count.
 
-**The cost.** Requests with different `extra_args` share no page, even in vLLM's own cache. Each worker hashes about 500 MB at its start. Two builds of one version no longer share.
+At the end of the start, the modules and classes of the engine and its libraries are searched for functions and classes from a package that none of them imports, and for a `def` that a builtin, a neighbor or a `partial` has displaced. Each is named by its instructions, its file and the numbers that it was made with. With 6,500 to 8,400 modules imported, the search found nothing in either vLLM or in SGLang.
+
+**What stays.** No key sees a patch of data: a constant, a table, the tensor that a hook adds, or PyTorch's own tables of kernels and global hooks. Modules keep ranks, ports and caches in just the same way, so to name their data would part all servers. A probe's output would show most such patches, but it need not be the same twice on a GPU; it was not built. Also unseen are a library's own patch that a launcher switches on, a system library, and a function that is patched after the start, since the search takes too long for each check.
+
+**The cost.** Requests with different `extra_args` share no page, even in vLLM's own cache. Each worker hashes about 2 GB at its start, which took 8 s of a core, and searches for another second. Two builds of one version no longer share, nor do two versions of Transformers.
 
 **The tests.** test_judged.py, test_code.py, test_digest.py, test_vllm_differences.py, `test_an_argument_that_a_model_may_read_is_in_the_hashes` and `test_a_variable_that_only_a_layer_reads_is_in_the_name`.

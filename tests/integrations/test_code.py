@@ -13,7 +13,18 @@ for plugin in entry_points(group="engine.plugins"):
     plugin.load()
 print(sorted(digest_code("engine", "engine.plugins").items()))
 """
-_ENGINE = {"engine/__init__.py": "", "engine/ops/rotate.py": "base = 1", "engine/_C.so": "kernels"}
+_ENGINE = {
+    "engine/__init__.py": "",
+    "engine/ops/rotate.py": "base = 1",
+    "engine/ops/attend.py": "import web\ndef attend():\n    from flash.api import attend",
+    "engine/_C.so": "kernels",
+    "flash/api.py": "import torch",
+    "flash/_C.so": "kernels",
+    "flash-1.dist-info/RECORD": "flash/api.py,,\nflash/_C.so,,",
+    "flash-1.dist-info/METADATA": "Name: flash",
+    "web.py": "version = 1",
+}
+_HARMLESS = {"engine/ops/rotate.pyc": "1", "web.py": "version = 2", "flash/built/here.so": "1"}
 _PLUGIN = {
     "patch.py": "def register(): pass",
     "patch-1.dist-info/METADATA": "Name: patch",
@@ -29,11 +40,18 @@ def digest_of(folder, files):
 
 
 @pytest.mark.parametrize(
-    "change", [{"engine/ops/rotate.py": "base = 2"}, {"engine/_C.so": "others"}, _PLUGIN]
+    "change",
+    [
+        {"engine/ops/rotate.py": "base = 2"},
+        {"engine/_C.so": "others"},
+        {"flash/_C.so": "others"},
+        {"flash/api.py": "import torch as t"},
+        _PLUGIN,
+    ],
 )
 def test_a_patch_or_a_plugin_changes_it_and_the_place_of_the_install_does_not(tmp_path, change):
     plain = digest_of(tmp_path / "here", _ENGINE)
-    assert digest_of(tmp_path / "there", _ENGINE | {"engine/ops/rotate.pyc": "1"}) == plain
+    assert digest_of(tmp_path / "there", _ENGINE | _HARMLESS) == plain
     assert digest_of(tmp_path / "patched", _ENGINE | change) != plain
 
 

@@ -126,3 +126,18 @@ def test_a_model_whose_weights_went_unseen_has_no_name():
     del layer.weight
     with pytest.raises(RuntimeError, match="weight has been moved out of sight"):
         digest_model(model)
+
+
+@pytest.mark.parametrize(
+    "steer",
+    [
+        lambda layer: layer.register_forward_hook(lambda _layer, _given, output: -output),
+        lambda layer: layer.register_forward_pre_hook(lambda _layer, given: -given[0]),
+        lambda layer: setattr(layer, "forward", lambda given: given),
+    ],
+)
+def test_a_hook_on_one_layer_changes_the_name(steer):
+    model = torch.nn.Sequential(torch.nn.Linear(2, 2))
+    plain = Weights(model).digest()
+    steer(model[0])
+    assert Weights(model).digest() != plain

@@ -531,6 +531,7 @@ def test_sglangs_variables_are_in_the_name_unless_they_are_harmless(cluster, ran
 def test_a_variable_that_only_a_layer_reads_is_in_the_name(cluster, rank, monkeypatch):
     assert len(rank(cluster.owners[0]).back_up()) == PAGES
     monkeypatch.setenv("SGLANG_PORT_30000_TCP_ADDR", "a service of Kubernetes")
+    monkeypatch.setenv("sglang_own_pod_name".upper(), "nothing reads this")
     assert len(rank(cluster.owners[0]).prefetch()) == PAGES
     monkeypatch.setenv("SGLANG_USE_FIA_NZ", "1")
     assert rank(cluster.owners[0]).prefetch() == []

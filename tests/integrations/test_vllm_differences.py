@@ -4,12 +4,14 @@ import inspect
 import logging
 import subprocess
 import sys
+from functools import partial, wraps
 from importlib.metadata import EntryPoint, EntryPoints
 
 import pytest
+import torch
 from test_vllm_connector import CHUNK, TOKENS, model, start  # noqa: F401
 from test_vllm_updates import ALL
-from vllm import ModelRegistry
+from vllm import ModelRegistry, _custom_ops
 from vllm.config import KVEventsConfig
 
 from engines import PATIENT
@@ -78,10 +80,41 @@ def test_a_plugin_parts_engines(start, monkeypatch):
     assert start(3).run(TOKENS) == 0
 
 
-@known_bug("K12")
-def test_a_patch_of_a_library_parts_engines(start, monkeypatch):
+def test_a_variable_that_nothing_reads_does_not_part_engines(start, monkeypatch):
     start(0).run(TOKENS)
-    monkeypatch.setattr("torch.nn.functional.silu", abs)
+    for name in ("SERVICE_HOST", "SERVICE_PORT_HTTP", "PORT_8000_TCP", "OWN_POD_NAME"):
+        monkeypatch.setenv(f"VLLM_{name}", "as on no other host")
+    assert start(3).run(TOKENS) == ALL
+
+
+@pytest.mark.parametrize(
+    ("name", "patch"),
+    [
+        ("torch.nn.functional.silu", abs),
+        ("torch.nn.functional.silu", torch.nn.functional.relu),
+        ("torch.nn.functional.silu", partial(torch.nn.functional.elu, alpha=2)),
+        ("torch.nn.LayerNorm.forward", lambda _layer, x: x),
+        ("vllm._custom_ops.rms_norm", wraps(_custom_ops.rms_norm)(lambda *_: None)),
+    ],
+)
+def test_a_patch_of_a_library_parts_engines(start, monkeypatch, name, patch):
+    start(0).run(TOKENS)
+    monkeypatch.setattr(name, patch)
+    assert start(3).run(TOKENS) == 0
+    assert start(0).run(TOKENS) == ALL
+
+
+def test_a_patch_that_is_made_with_another_number_parts_engines(start, monkeypatch):
+    for scale in (1.0, 2.0):
+        monkeypatch.setattr("torch.nn.functional.silu", lambda x, scale=scale: scale * x)
+        assert start(0).run(TOKENS) == 0
+
+
+@known_bug("K12")
+def test_a_patch_of_a_constant_parts_engines(start, monkeypatch):
+    start(0).run(TOKENS)
+    activations = "vllm.model_executor.layers.activation._ACTIVATION_REGISTRY"
+    monkeypatch.setattr(activations, {"silu": abs})
     hit = start(3).run(TOKENS)
     with promise():
         assert hit == 0

@@ -48,7 +48,8 @@ class Edits:
             hook.remove()
             write()
 
-        hook = self.get_model().model.layers[0].register_forward_pre_hook(write_once)
+        # One on a layer would give the weights another name.
+        hook = torch.nn.modules.module.register_module_forward_pre_hook(write_once)
 
     def negate_experts_of_second_engine_in_next_step(self) -> None:
         self._before_next_step(self.negate_experts_of_second_engine)

@@ -6,17 +6,39 @@ import hashlib
 import inspect
 import logging
 import os
+import re
 import secrets
 import sys
 import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from importlib.metadata import entry_points
+from importlib.util import find_spec
 from pathlib import Path
 
 from poolkv.integrations._cache import fingerprint
 
 # Some kernels are compiled from these as the engine runs.
 _SUFFIXES = frozenset({".py", ".so", ".cc", ".cpp", ".cu", ".cuh", ".h", ".hpp"})
+_IMPORTS = (
+    re.compile(rb"\n *import (\w+)"),
+    re.compile(rb"from (\w+)[\w.]* import "),
+    re.compile(rb"_module\(\s*[\"'](\w+)"),
+)
+# A key covers every other library that uses PyTorch.
+_HARMLESS_LIBRARIES = (
+    *("llguidance", "lmformatenforcer", "outlines", "outlines_core", "xgrammar"),  # Choose tokens.
+    *(
+        "fastsafetensors",
+        "huggingface_hub",
+        "runai_model_streamer",
+        "safetensors",
+    ),  # Bring weights.
+    *("lmcache", "mooncake", "nixl", "poolkv", "ray"),  # Move pages, or processes.
+    *("__main__", "datasets", "depyf", "sympy"),  # For tools, and for shapes.
+)
+_HASHING_THREADS = 4
 
 _log = logging.getLogger("poolkv")
 
@@ -30,11 +52,58 @@ def _start_of_process() -> float:
 _STARTED = _start_of_process()  # A forked worker inherits it, as it does the code.
 
 
+named_packages: set[str] = set()
+"""The engine and its libraries, once `digest_code` has named them."""
+
+
 def digest_code(engine: str, *plugin_groups: str) -> dict[str, str]:
-    """By package: the engine's, and that of each plugin that it has loaded, but for poolkv's."""
+    """By package: the engine, each plugin that it has loaded but poolkv, and their libraries."""
     plugins = (each.module for group in plugin_groups for each in entry_points(group=group))
     packages = {engine, *(each.partition(".")[0] for each in plugins if each in sys.modules)}
-    return {name: _digest_package(name) for name in packages - {"poolkv"}}
+    packages.discard("poolkv")
+    imported = {each for package in packages for each in imports_of(package)}
+    libraries = {*filter(_may_compute_pages, imported - packages)}
+    named_packages.update([engine, *libraries & imports_of(engine)])
+    return {name: _digest_package(name, name in libraries) for name in packages | libraries}
+
+
+def may_be_read(variable: str, packages: Iterable[str]) -> bool:
+    """Whether they or any loaded module name it, or a prefix of it that is longer than one word."""
+    return _is_named(variable, frozenset(packages))
+
+
+@cache
+def _is_named(variable: str, packages: frozenset[str]) -> bool:
+    name = os.fsencode(variable)
+    words = re.compile(re.escape(name.partition(b"_")[0]) + rb"_\w+")
+    files = {file for package in packages for file in _files_of(package).values()}
+    return any(
+        word == name or (word.endswith(b"_") and name.startswith(word))
+        for file in sorted(files.union(filter(None, map(file_of, [*sys.modules]))), key=_size_of)
+        for word in words.findall(file.read_bytes())
+    )
+
+
+def _size_of(file: Path) -> int:
+    return file.stat().st_size
+
+
+@cache
+def imports_of(package: str) -> frozenset[str]:
+    """By its source, since servers that are equal import some modules at different times."""
+    sources = (each.read_bytes() for each in _files_of(package).values() if each.suffix == ".py")
+    return frozenset(
+        name.decode()
+        for text in sources
+        for form in _IMPORTS
+        for name in form.findall(b"\n" + text)
+    )
+
+
+def _may_compute_pages(package: str) -> bool:
+    if package in sys.stdlib_module_names or package in _HARMLESS_LIBRARIES:
+        return False
+    return package in ("numba", "numpy") or "torch" in imports_of(package)
 
 
 def digest_class(kind: type) -> list[str]:
@@ -42,25 +111,56 @@ def digest_class(kind: type) -> list[str]:
     bases = (each for each in kind.__mro__ if not each.__module__.startswith("torch."))
     methods = (each for base in bases for each in vars(base).values() if inspect.isfunction(each))
     modules = {kind.__module__, *(each.__globals__.get("__name__", "") for each in methods)}
-    return [*map(_digest_module, modules)]
+    return [*map(digest_module, modules)]
+
+
+def file_of(module: str) -> Path | None:
+    file = inspect.getattr_static(sys.modules.get(module), "__file__", None)
+    return Path(file) if isinstance(file, str) and Path(file).is_file() else None
 
 
 @cache
-def _digest_module(name: str) -> str:
+def digest_module(name: str) -> str:
     """Empty if it has no file."""
-    file = Path(getattr(sys.modules.get(name), "__file__", None) or "")
-    return _digest_file(file) if file.is_file() else ""
+    return _digest_file(file) if (file := file_of(name)) else ""
 
 
 @cache
-def _digest_package(name: str) -> str:
-    files = {
-        str(file.relative_to(folder)): _digest_file(file)
-        for folder in getattr(sys.modules[name], "__path__", ())
-        for file in Path(folder).rglob("*")
+def _digest_package(name: str, is_library: bool) -> str:
+    files = _files_of(name)
+    # Some libraries build kernels into their own folders, as each is first needed.
+    if is_library and (installed := files.keys() & _installed_beside(files)):
+        files = {each: files[each] for each in installed}
+    with ThreadPoolExecutor(_HASHING_THREADS) as threads:
+        return fingerprint(dict(zip(files, threads.map(_digest_file, files.values()), strict=True)))
+
+
+def _installed_beside(files: dict[str, Path]) -> set[str]:
+    roots = {str(file).removesuffix(name) for name, file in files.items()}
+    return set().union(*map(_installed_in, roots))
+
+
+@cache
+def _installed_in(folder: str) -> frozenset[str]:
+    records = (each.read_text(errors="replace") for each in Path(folder).glob("*-info/RECORD"))
+    return frozenset(line.partition(",")[0] for each in records for line in each.splitlines())
+
+
+@cache
+def _files_of(package: str) -> dict[str, Path]:
+    """Without importing it. Each name is from the folder in which it is installed."""
+    try:
+        spec = find_spec(package)
+    except (ImportError, ValueError):  # An engine's stand-in for one that is missing.
+        return {}
+    if spec and spec.origin and spec.submodule_search_locations is None:
+        return {file.name: file for file in [Path(spec.origin)] if file.is_file()}
+    return {
+        str(file.relative_to(folder.parent)): file
+        for folder in map(Path, (spec and spec.submodule_search_locations) or ())
+        for file in folder.rglob("*")
         if file.suffix in _SUFFIXES and file.is_file()
     }
-    return fingerprint(files or _digest_module(name))
 
 
 def _digest_file(file: Path) -> str:

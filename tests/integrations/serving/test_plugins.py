@@ -19,6 +19,12 @@ def register():
         from vllm.model_executor.models.llama import LlamaMLP
         plain = LlamaMLP.forward
         LlamaMLP.forward = lambda self, x: -3 * plain(self, x)
+    if os.environ.get("CUSTOM_KERNELS"):
+        import torch.nn.functional as functions
+        linear = functions.linear
+        functions.linear = lambda *arguments: -3 * linear(*arguments)
+        from vllm import _custom_ops
+        _custom_ops.rotary_embedding = lambda *arguments: None
     print("the plugin is loaded", file=sys.stderr, flush=True)
 """
 
@@ -31,22 +37,23 @@ def install(folder, condition):
     (folder / "patches.py").write_text(PLUGIN.format(condition=condition))
 
 
-@pytest.mark.parametrize("case", ["a variable", "replaced during the start"])
+@pytest.mark.parametrize("case", ["a variable", "a free function", "replaced during the start"])
 def test_a_patched_server_shares_nothing_with_a_plain_one(cluster, tmp_path, monkeypatch, case):
     (tmp_path / "model").mkdir()
     model, tokens = write_model(tmp_path / "model"), prompt(case, 600)
     switch, path = "os.environ.get('CUSTOM_PATCHES')", ENVIRONMENT["PYTHONPATH"]
-    install(tmp_path / "first", switch if case == "a variable" else True)
-    install(tmp_path / "second", switch if case == "a variable" else False)
+    is_replaced = case == "replaced during the start"
+    install(tmp_path / "first", True if is_replaced else switch)
+    install(tmp_path / "second", False if is_replaced else switch)
+    variable = "CUSTOM_KERNELS" if case == "a free function" else "CUSTOM_PATCHES"
     pooled = on_poolkv(cluster.owners[0], **PATIENT)
 
     monkeypatch.setitem(ENVIRONMENT, "PYTHONPATH", f"{path}{os.pathsep}{tmp_path / 'first'}")
-    if case == "a variable":
-        monkeypatch.setenv("CUSTOM_PATCHES", "mlp")
+    monkeypatch.setenv(variable, "on")
     with closing(Server(model, *pooled)) as patched:
-        monkeypatch.delenv("CUSTOM_PATCHES", raising=False)
+        monkeypatch.delenv(variable)
         monkeypatch.setitem(ENVIRONMENT, "PYTHONPATH", f"{path}{os.pathsep}{tmp_path / 'second'}")
-        if case == "replaced during the start":
+        if is_replaced:
             wait_until(
                 lambda: patched.log().count("the plugin is loaded") >= 2,
                 "the front end and the engine have loaded it",

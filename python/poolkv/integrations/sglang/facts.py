@@ -13,7 +13,7 @@ from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 from sglang.srt.runtime_context import get_context, is_control_broadcast_local
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._code import digest_code
+from poolkv.integrations._code import digest_code, may_be_read
 from poolkv.integrations._versions import KEY_EPOCH
 
 # A key covers every argument but for these, so that one which a later SGLang adds costs hits until
@@ -94,16 +94,17 @@ def arguments() -> dict[str, Any]:
 
 def server_facts() -> str:
     in_keys = {name: each for name, each in arguments().items() if name not in _NOT_IN_KEYS}
+    code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     variables = {
         name: each
         for name, each in os.environ.items()
-        if hasattr(envs, name) or UNLISTED_VARIABLES.match(name)
         if not _VARIABLES_NOT_IN_KEYS.search(name)
+        if hasattr(envs, name) or UNLISTED_VARIABLES.match(name)
+        if hasattr(envs, name) or not name.startswith("SGLANG_") or may_be_read(name, code)
     }
     # Hardware decides what a dtype such as fp8 means.
     device = torch.accelerator.current_accelerator(check_available=True)
     hardware = device and torch.get_device_module(device).get_device_name()
-    code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     return fingerprint([KEY_EPOCH, sglang.__version__, code, in_keys, variables, hardware])
 
 

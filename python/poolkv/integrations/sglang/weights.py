@@ -23,6 +23,7 @@ from sglang.srt.runtime_context import get_parallel
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import Weights, watch_packing
 from poolkv.integrations._files import digest_files
+from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations.sglang.facts import arguments, refuse_unseen_weights, server_facts
 
@@ -226,7 +227,7 @@ def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any
         before = [server_facts(), digest_files(*source)]
         with watch_packing():
             start(scheduler, *args, **kwargs)
-        watcher.facts_of_start = [*before, digest_files(*source)]
+        watcher.facts_of_start = [*before, digest_files(*source), fingerprint(find_patches())]
     else:
         start(scheduler, *args, **kwargs)
     watcher.scheduler = scheduler

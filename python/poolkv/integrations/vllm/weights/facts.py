@@ -6,6 +6,7 @@ import dataclasses
 import os
 import platform
 import re
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +17,9 @@ import vllm.envs
 from vllm.plugins import DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._code import digest_code
+from poolkv.integrations._code import digest_code, may_be_read
 from poolkv.integrations._files import digest_files
+from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations._versions import KEY_EPOCH
 from poolkv.integrations.vllm.weights.hashes import keeps_hashes_to_itself
@@ -233,24 +235,27 @@ def worker_facts(worker: Any) -> object:
         for name, layer in config.compilation_config.static_forward_context.items()
         if hasattr(layer, "get_attn_backend")
     }
+    code = digest_code("vllm", DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     listed = vllm.envs.compile_factors()
     variables = {
         name: each
         for name, each in os.environ.items()
-        if name in listed or UNLISTED_VARIABLES.match(name) or _may_be_a_plugins(name)
         if not _VARIABLES_NOT_IN_KEYS.search(name)
+        if name in listed or UNLISTED_VARIABLES.match(name) or _may_be_a_plugins(name, code)
     }
     return {
         "backends": _in_short(backends),
         "choices": worker.poolkv_choices,
-        "code": digest_code("vllm", DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP),
+        "code": code,
+        "patches": find_patches(),
         "variables": variables,
         "device": device_facts(worker.device),
     }
 
 
-def _may_be_a_plugins(variable: str) -> bool:
-    return variable.startswith("VLLM_") and variable not in vllm.envs.environment_variables
+def _may_be_a_plugins(variable: str, packages: Iterable[str]) -> bool:
+    is_unknown = variable.startswith("VLLM_") and variable not in vllm.envs.environment_variables
+    return is_unknown and may_be_read(variable, packages)
 
 
 def device_facts(device: torch.device) -> object:
