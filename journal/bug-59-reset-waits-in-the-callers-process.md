@@ -4,15 +4,14 @@
 
 **Open.** It is what remains of [bug 40](bug-40-reset-during-a-save.md), and breaks promise V6. It gives no wrong answer.
 
-**How it shows.** `reset_prefix_cache()` or `sleep()` returns only once the loads and saves that are under way have ended. A silent store makes that the
-connector's `timeout`, two seconds by default. With LMCache it is as long as that server stalls, up to its `mq_timeout`, after which the reset fails.
+**How it showed.** `reset_prefix_cache()` or `sleep()` returned only once the loads and saves had ended. A silent store made that the connector's `timeout`, and a stalled LMCache its `mq_timeout`, after which the reset failed.
 
-**The cause.** `sleep()` discards the pages as soon as the reset returns, so no thread may still be copying them. A server answers late and goes on stepping,
-but this engine has no loop, and its call must return the outcome.
+**The cause.** `sleep()` discards the pages as soon as the reset returns, and nothing could take them from a transfer.
 
-**Why it stays.** There are two other ways, and neither was built. Interrupting the transfers would lose the last request's blocks at every sleep, even in a healthy
-fleet, and cannot stop LMCache's server. Copying their pages aside would take up to half of the KV cache's size in the host's memory. The wait is bounded, and such
-an engine serves nobody during a call, so it is the least harm. Copies would also let saves end after the reset, where release 0.2 says that it is answered
-only once they have ended: a trainer could no longer count on a hit, or on a clear being final.
+**The fix.** Each transfer has a `Loan` of its pages, which a reset recalls. On a device that waits for one copy to or from the staging buffer. In the host's memory the calls now go through a queue, and are interrupted. Loads are given up at once, and saves once the store has taken no block for `lookup_timeout`. The tier does the same. LMCache's transfers are [given up after three heartbeats](bug-K20-a-stalled-lmcache-server.md).
 
-**The test.** `test_a_reset_in_the_callers_process_does_not_wait_for_the_store` in tests/integrations/test_vllm_resets.py, which is expected to fail.
+**What stays.** The wait for saves. Release 0.2 answers a reset only once they have ended, and a trainer counts on a hit after it, as `reset_and_sleep` in the tests does. To give them up at once would lose the last request's blocks at every sleep. To copy them aside would take up to half of the cache's size, and the hit could still miss. A clear waits them out, or one could come after it.
+
+**The cost.** On a CPU, and in the tier, each thread that moves pages has two more beside it, and each call a handoff. It was not measured.
+
+**The tests.** `test_a_reset_in_the_callers_process_gives_a_stalled_transfer_up`, `test_a_call_that_waits_for_its_owner_lets_go_of_recalled_pages` and `test_a_sleep_in_the_callers_process_gives_a_stalled_save_up`. `test_a_reset_in_the_callers_process_does_not_wait_for_the_store` passes for a load, and is expected to fail for a save.

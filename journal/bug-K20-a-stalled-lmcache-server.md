@@ -8,9 +8,10 @@
 
 **The fix.** After three heartbeats the scheduler takes its own reference to those pages, and tells vLLM that the load has failed. The request computes in others. The pages are freed when the true report comes.
 
-**What stays.** A pause or a reset still waits for those pages, since vLLM would hand them out again or unmap them, and nothing can make another process stop writing. So does a request that needs their room.
-With `engine_driven` transfers, LMCache's own code waits for its server inside a step, for up to `mq_timeout`.
+Pauses and resets still waited for those pages, and for a stalled store's. Now a store is given up too. A reset only forgets hashes, so such pages are lent to vLLM for that one call, and taken back before it can hand any out. A pause no longer asks LMCache's server to clear its chunks, none of which can be stale.
 
-**The cost.** A sound load that takes over 30 s is computed as well.
+Only the calls that take the memory away still wait, such as a sleep: a store would otherwise save whatever lay there, and nothing can make another process stop copying. After `mq_timeout` they fail, and say why. With `engine_driven` transfers, LMCache's own code waits as long inside a step.
 
-**The tests.** `test_a_stalled_load_is_recomputed_in_other_pages`.
+**The cost.** A sound load that takes over 30 s is computed as well, and such a store may end after a reset. A paused engine answers no other call while its sleep waits.
+
+**The tests.** `test_a_stalled_load_is_recomputed_in_other_pages`, `test_a_reset_does_not_wait_for_a_load_that_was_given_up`, `test_pages_are_not_reused_while_it_may_still_copy_them` and `test_only_a_sleep_waits_for_a_stalled_load_in_the_callers_process`.

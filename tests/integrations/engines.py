@@ -50,9 +50,9 @@ def unanswered_loads() -> Iterator[None]:
         [poolkv.Retry("too late")] * len(keys)
     )
 
-    def load_in_vain(cache, *arguments):
-        with mock.patch.object(cache, "_client", silent):
-            return load(cache, *arguments)
+    def load_in_vain(cache, names, blocks, deadline):
+        with mock.patch.object(deadline, "calls_of", return_value=silent):
+            return load(cache, names, blocks, deadline)
 
     with (
         mock.patch.object(_cache.BlockCache, "load", load_in_vain),

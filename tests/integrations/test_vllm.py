@@ -2,6 +2,7 @@
 
 import os
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from operator import attrgetter
@@ -32,7 +33,7 @@ from vllm.v1.kv_offload.base import (
 from vllm.v1.kv_offload.factory import OffloadingSpecFactory
 
 from engines import HASTY, PATIENT, documented_config, unanswered_loads
-from harness import KIB, wait_until
+from harness import KIB, PATIENCE, wait_until
 from poolkv.integrations.vllm import PoolKVTier
 from poolkv.integrations.vllm.weights import register, watcher
 from vllm_worker import Executor
@@ -249,6 +250,19 @@ def test_a_reset_of_the_cpu_tier_waits_for_a_save_while_steps_go_on(cluster, eng
     assert reset.result()
     assert len(engine(cluster.owners[3]).load(keys)) == 4, "no save begins while it waits"
     assert len(busy.load(keys)) == 4
+
+
+def test_a_sleep_in_the_callers_process_gives_a_stalled_save_up(cluster, engine, keys):
+    busy = engine(cluster.owners[0], PATIENT | {"timeout": 3600, "lookup_timeout": 0.5})
+    request, why = busy.new_request(), StoreTrigger.ON_COMPUTE
+    with ThreadPoolExecutor(1) as caller, cluster.owners[0].paused():
+        with held_up("save") as is_waiting:
+            busy.manager.prepare_store(keys, request, trigger=why)
+            busy.manager.complete_store(keys, request, trigger=why)
+            wait_until(lambda: busy.step(request) or is_waiting(), "a save has begun")
+        busy.watcher.resets.is_vllms_own = True
+        assert caller.submit(busy.scheduler.reset_prefix_cache, True, True).result(PATIENCE)
+    assert len(engine(cluster.owners[3]).load(keys)) == 0
 
 
 def test_nothing_is_saved_after_a_write_that_comes_with_no_call(cluster, engine, keys):

@@ -1,12 +1,22 @@
 """On a server only the caller of a reset waits for poolkv. vLLM's own entry point is used here."""
 
+import sys
+import traceback
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
 from test_vllm_connector import CHUNK, TOKENS, held_up, model, start  # noqa: F401
 from vllm.v1.engine.core import EngineCoreProc
+from vllm.v1.request import RequestStatus
 
+from engines import PATIENT
+from harness import PATIENCE, wait_until
 from known_bugs import known_bug, promise
+from late_device import LateDevice
+from poolkv.integrations import _loan
+from poolkv.integrations._cache import BlockCache, Deadline
+from poolkv.integrations.paged import Mover
 from poolkv.integrations.vllm.connector import _worker
 from random_model import prompt
 
@@ -23,7 +33,7 @@ def server_around(engine):
 
 
 def without_waiting():
-    return mock.patch.object(_worker.WorkerSide, "wait_for_transfers", side_effect=AssertionError)
+    return mock.patch.multiple(_worker.WorkerSide, wait_for_transfers=None, recall_pages=None)
 
 
 @pytest.mark.parametrize("overlap_steps", [False, True])
@@ -78,18 +88,65 @@ def test_a_plain_reset_waits_for_saves_unless_it_would_fail_in_any_case(start):
     assert server.reset_prefix_cache() is True
 
 
-@known_bug(59)
-@pytest.mark.parametrize("transfer", ["load", "save"])
+@pytest.mark.parametrize("transfer", ["load", pytest.param("save", marks=known_bug(59))])
 def test_a_reset_in_the_callers_process_does_not_wait_for_the_store(start, transfer):
     if transfer == "load":
         start(0).run(TOKENS)
     engine = start(3)
 
-    def refuse_to_wait(transfers):
+    def refuse_to_wait(transfers, _timeout=None):
         with promise():
             assert all(each.done() for each in transfers)
 
-    with held_up(transfer) as is_waiting, mock.patch.object(_worker, "wait", refuse_to_wait):
+    with (
+        held_up(transfer) as is_waiting,
+        mock.patch.object(_worker, "wait", refuse_to_wait),
+        mock.patch.object(_loan, "wait", refuse_to_wait),
+    ):
         engine.add(TOKENS, 3)
         engine.step_until(is_waiting, "a transfer has begun")
         assert engine.scheduler.reset_prefix_cache(reset_running_requests=True)
+
+
+@pytest.mark.parametrize("device", [lambda: None, LateDevice], ids=["host", "device"])
+@pytest.mark.parametrize("transfer", ["load", "save"])
+def test_a_reset_in_the_callers_process_gives_a_stalled_transfer_up(
+    start, monkeypatch, transfer, device
+):
+    """It goes on once its pages are another's. The model checks each slot that it attends to."""
+    monkeypatch.setattr(_worker, "Mover", lambda *arguments: Mover(*arguments, device()))
+    monkeypatch.setattr(_loan, "wait", lambda _saves, _timeout: None)  # That time passes at once.
+    monkeypatch.setattr(_worker, "wait", None)
+    if transfer == "load":
+        start(0).run(TOKENS)
+    engine = start(3, settings=PATIENT | {"threads": 1}, pages=33)
+    with held_up(transfer) as is_waiting:
+        first = engine.add(TOKENS, 3)
+        engine.step_until(is_waiting, "a transfer has begun")
+        assert engine.scheduler.reset_prefix_cache(reset_running_requests=True)
+        engine.scheduler.finish_requests(first.request_id, RequestStatus.FINISHED_ABORTED)
+        other = engine.add(prompt("another", len(TOKENS)), 60)
+        engine.step_until(lambda: other.num_output_tokens, "another has the pages")
+    wait_until(lambda: not is_moving(transfer), "the stalled transfer has ended")
+    engine.drain()
+    assert other.num_output_tokens == 60
+    start(0).run(TOKENS)
+
+
+def is_moving(transfer):
+    stacks = map(traceback.extract_stack, sys._current_frames().values())
+    return any(each.name == transfer and "paged" in each.filename for s in stacks for each in s)
+
+
+@pytest.mark.parametrize("transfer", ["load", "save"])
+def test_a_call_that_waits_for_its_owner_lets_go_of_recalled_pages(cluster, key, transfer):
+    here, there = (BlockCache(cluster.owners[n].socket, key, **PATIENT) for n in (0, 3))
+    assert there.save(["saved"], [[memoryview(b"value")]], Deadline(PATIENCE)) == [True]
+    loan, pages = _loan.Loan(), [bytearray(b"given"), bytearray(b"given")]
+    arguments = ["new", "saved"], [[memoryview(each)] for each in pages]
+    with ThreadPoolExecutor(1) as thread, cluster.owners[0].paused():
+        call = thread.submit(getattr(here, transfer), *arguments, _loan.UnderLoan(3600, loan))
+        wait_until(lambda: loan._calls, "it waits for the owner")
+        loan.recall()
+        assert isinstance(call.exception(PATIENCE), _loan.Recalled)
+    assert here.contains(["new", "saved"], Deadline(PATIENCE)) == [False, True]

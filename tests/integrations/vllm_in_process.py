@@ -7,8 +7,10 @@ from contextlib import suppress
 from pathlib import Path
 from unittest import mock
 
+import pytest
 from vllm import LLM, SamplingParams
 from vllm.config import KVTransferConfig
+from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.platforms import current_platform
 
 from random_model import prompt
@@ -49,8 +51,7 @@ def reset_and_sleep(model: str, transfer: str) -> None:
     assert generate(engine, "before a sleep") == (512, tokens)
 
 
-def reset_during_a_load(model: str, transfer: str) -> None:
-    """Of LMCache's, which ends only once the reset waits for it."""
+def start_with_a_held_load(model: str, transfer: str) -> tuple[LLM, object, list[int]]:
     engine = start(model, transfer, worker_extension_cls="vllm_held_loads.HeldLoads")
     _, tokens = generate(engine, "in a process")
     assert engine.reset_prefix_cache()
@@ -61,6 +62,29 @@ def reset_during_a_load(model: str, transfer: str) -> None:
     while engine.collective_rpc("holds_a_load") == [False]:
         assert not engine.llm_engine.step(), "it has loaded nothing"
     (worker,) = engine.collective_rpc(lambda each: each)
+    return engine, worker, tokens
+
+
+def reset_and_sleep_in_a_stall(model: str, transfer: str) -> None:
+    engine, worker, tokens = start_with_a_held_load(model, transfer)
+    assert engine.reset_prefix_cache(reset_running_requests=True)
+    while not (replies := engine.llm_engine.step()):
+        pass
+    assert replies[0].outputs[0].token_ids == tokens
+    with (
+        mock.patch.object(get_kv_transfer_group().worker_adapter, "_mq_timeout", 0.1),
+        pytest.raises(RuntimeError, match="may yet copy pages"),
+    ):
+        engine.sleep()
+    worker.finish_load()
+    engine.sleep()
+    engine.wake_up()
+    assert generate(engine, "in a process") == (512, tokens)
+
+
+def reset_during_a_load(model: str, transfer: str) -> None:
+    """Of LMCache's, which ends only once the reset waits for it."""
+    engine, worker, tokens = start_with_a_held_load(model, transfer)
     clock = mock.Mock(wraps=time, sleep=lambda _: worker.finish_load())
     with mock.patch("poolkv.integrations.lmcache._transfers.time", clock):
         assert engine.reset_prefix_cache(reset_running_requests=True)

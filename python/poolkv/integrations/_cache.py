@@ -86,6 +86,9 @@ class Deadline:
     def on_answer(self) -> None:
         """To a lookup, or to a part of one."""
 
+    def calls_of(self, client: poolkv.Client) -> poolkv.Client:
+        return client
+
 
 class Patience(Deadline):
     """One that begins anew with each answer, for a caller that can wait while the store works."""
@@ -107,6 +110,8 @@ class BlockCache:
         self.lookup_timeout = settings.lookup_timeout
         self.timeout = settings.timeout
         self.namespace = settings.namespace
+        self.saved_at = 0.0
+        """When the store last took a block."""
         self._socket = settings.socket
         self._prefix = f"{self.namespace}\0".encode()
         is_plain = _PLAIN_NAMESPACE.fullmatch(self.namespace)
@@ -223,7 +228,10 @@ class BlockCache:
         def write(store: poolkv.Client) -> list[bool]:
             keys = self._keys(store, names, deadline.left())
             left = deadline.left()
-            return self._succeeded(store.save(keys, blocks, left, patience=left))
+            saved = self._succeeded(store.save(keys, blocks, left, patience=left))
+            if any(saved):
+                self.saved_at = time.monotonic()
+            return saved
 
         return self._ask("write", write, deadline, [False] * len(names))
 
@@ -286,7 +294,7 @@ class BlockCache:
             client = self._client
             if client is None or time.monotonic() >= self._move_at:
                 client = self._connect(deadline)
-            return call(client)
+            return call(deadline.calls_of(client))
         except poolkv.InvalidArgument as error:
             self._warn(error)
         except poolkv.Error as error:

@@ -122,7 +122,9 @@ def file_of(module: str) -> Path | None:
 @cache
 def digest_module(name: str) -> str:
     """Empty if it has no file."""
-    return _digest_file(file) if (file := file_of(name)) else ""
+    # Transformers makes these copies as the engine starts. `digest_files` watches the originals.
+    is_a_copy = name.startswith("transformers_modules.")
+    return _digest_file(file, is_a_copy) if (file := file_of(name)) else ""
 
 
 @cache
@@ -163,10 +165,10 @@ def _files_of(package: str) -> dict[str, Path]:
     }
 
 
-def _digest_file(file: Path) -> str:
+def _digest_file(file: Path, may_be_new: bool = False) -> str:
     with file.open("rb") as opened:
         digest = hashlib.file_digest(opened, "sha256").hexdigest()
-    if file.stat().st_ctime <= _STARTED:
+    if may_be_new or file.stat().st_ctime <= _STARTED:
         return digest
     _log.warning("%s has changed since the start, so this server shares with no other", file)
     return secrets.token_hex()  # What was imported may have been either.

@@ -11,6 +11,7 @@ from contextlib import suppress
 from typing import Generic, TypeVar
 
 from poolkv.integrations._fork import renew_after_fork
+from poolkv.integrations._loan import Recalled
 
 Tag = TypeVar("Tag")
 
@@ -75,6 +76,9 @@ class Jobs(Generic[Tag]):
             os.eventfd_read(self.fd)
         return [self._finished.get_nowait() for _ in range(self._finished.qsize())]
 
+    def unfinished_saves(self) -> list[Future[None]]:
+        return self._saves.unfinished()
+
     def wait_for_all(self) -> None:
         wait(self._others.unfinished() + self._saves.unfinished())
 
@@ -89,6 +93,8 @@ class Jobs(Generic[Tag]):
         flags = [False] * key_count
         try:
             flags = call()
+        except Recalled:
+            pass
         except Exception:
             logging.getLogger("poolkv").exception("a job failed")
         self._finished.put((tag, flags))

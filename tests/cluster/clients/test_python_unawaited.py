@@ -2,6 +2,7 @@
 
 import asyncio
 import select
+import time
 from collections import OrderedDict, deque
 from contextlib import suppress
 from types import SimpleNamespace
@@ -269,3 +270,19 @@ def test_an_interrupted_read_gives_no_size_for_bytes_that_it_never_brought(store
 
     with store.queue() as queue:
         assert (asyncio.run(restore(queue)), buffer) == ([], b"given")
+
+
+@pytest.mark.parametrize("wrap", [lambda call: asyncio.wait_for(call, 1), asyncio.gather])
+def test_a_burst_of_calls_does_not_freeze_the_loop(store, key, wrap):
+    store.put(key, bytes(100), timeout=PATIENCE)
+
+    async def request(queue):
+        await wrap(queue.get_many_into([key], [bytearray(100)], timeout=1))
+
+    async def burst():
+        with store.queue() as queue:
+            await asyncio.gather(*(request(queue) for _ in range(1000)), return_exceptions=True)
+
+    began = time.thread_time()  # The loop's own work, which a busy machine does not stretch.
+    asyncio.run(burst())
+    assert time.thread_time() - began < 1, "it has outlasted the calls' timeout"

@@ -4,14 +4,13 @@ import json
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
 
 from engines import PATIENT, documented_config, lmcache_server
 from harness import wait_until
-from known_bugs import known_bug, promise
 from random_model import LAYERS, prompt, write_model
 from vllm_servers import ENVIRONMENT, REQUEST_PATIENCE, on_lmcache, serving
 
@@ -91,17 +90,20 @@ def impatient(lmcache_port):
     return [*FLAGS, flag, json.dumps(transfer)]
 
 
-@known_bug("K20")
-def test_a_reset_does_not_wait_for_a_load_that_was_given_up(model, lmcache_port):
-    tokens = prompt("a load that is given up", 600)
-    with serving(model, impatient(lmcache_port)) as (server,):
+def test_a_reset_does_not_wait_for_a_load_that_was_given_up(servers, model, lmcache_port):
+    tokens, other = prompt("a load that is given up", 600), prompt("after its reset", 1200)
+    few_pages = ["--max-model-len", 1280, "--num-gpu-blocks-override", 60]
+    with serving(model, impatient(lmcache_port) + few_pages) as (server,):
         store(server, tokens)
-        with loading(server, tokens, then="finish_load") as (clients, answer):
+        with loading(server, tokens, then="finish_load") as (_, answer):
             answer.result(REQUEST_PATIENCE)
-            reset = clients.submit(server.call, "/reset_prefix_cache", {})
-            answered = wait([reset], 15).done
-    with promise():
-        assert answered
+            server.finish_saves_and_forget()
+            server.call("/pause?clear_cache=true", {})
+            server.call("/resume", {})
+            server.complete(other, 1)
+            assert server.metric("kv_cache_usage_perc") > 0
+        server.complete(other).check_against(servers[0].complete(other))
+        wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held")
 
 
 def test_a_stalled_load_is_recomputed_in_other_pages(servers, model, lmcache_port):
@@ -112,7 +114,7 @@ def test_a_stalled_load_is_recomputed_in_other_pages(servers, model, lmcache_por
             answer.result(REQUEST_PATIENCE).check_against(plain.complete(tokens))
             server.complete(other, 1)
         server.complete(other).check_against(plain.complete(other))
-        server.finish_saves_and_forget()  # vLLM would refuse if any page were still held.
+        wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held")
 
 
 def test_a_reset_of_running_requests_waits_for_a_load_while_others_are_served(servers):
@@ -140,6 +142,13 @@ def test_running_requests_can_be_reset_during_a_load_in_the_callers_process(mode
     command = [sys.executable, "-m", "vllm_in_process", "reset_during_a_load", model]
     subprocess.run(
         [*command, on_lmcache(lmcache_port)[1]], env=os.environ | ENVIRONMENT, check=True
+    )
+
+
+def test_only_a_sleep_waits_for_a_stalled_load_in_the_callers_process(model, lmcache_port):
+    command = [sys.executable, "-m", "vllm_in_process", "reset_and_sleep_in_a_stall", model]
+    subprocess.run(
+        [*command, impatient(lmcache_port)[-1]], env=os.environ | ENVIRONMENT, check=True
     )
 
 

@@ -1,12 +1,17 @@
 """Faults of vLLM 0.32 that poolkv must neither spread nor make fatal."""
 
 import json
+import os
+from unittest import mock
 from urllib.error import HTTPError
 
 import pytest
 from random_drafts import write_eagle
+from vllm import EngineArgs
+from vllm.config import KVTransferConfig
 
 from engines import PATIENT
+from poolkv.integrations.vllm.connector._refusals import check_config
 from random_model import prompt, write_model
 from vllm_servers import FORKING, on_poolkv, serving
 
@@ -22,6 +27,18 @@ def test_a_call_that_fails_on_two_ranks_does_not_end_the_server(cluster, tmp_pat
         with pytest.raises(HTTPError, match="404"):
             server.call("/v1/load_lora_adapter", adapter)
         server.complete(tokens).check_against(before)
+
+
+def test_a_server_that_would_end_at_a_hit_without_routed_experts_is_refused(cluster, tmp_path):
+    transfer = KVTransferConfig(**json.loads(on_poolkv(cluster.owners[0])[1]))
+    model = str(write_model(tmp_path))
+    flags = EngineArgs(model, skip_tokenizer_init=True, kv_transfer_config=transfer)
+    with mock.patch.dict(os.environ):  # vLLM sets some for its workers.
+        config = flags.create_engine_config()
+    check_config(config)
+    config.aux_output_config.enable_return_routed_experts = True  # The flag needs Triton.
+    with pytest.raises(ValueError, match="--enable-return-routed-experts"):
+        check_config(config)
 
 
 def test_pages_for_which_the_draft_was_skipped_are_not_saved(cluster, tmp_path):

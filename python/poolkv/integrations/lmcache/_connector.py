@@ -11,6 +11,7 @@ under it. So it only loads by itself, and stores what has passed the watcher's q
 from __future__ import annotations
 
 import logging
+import math
 import sys
 import uuid
 from collections import Counter
@@ -28,6 +29,7 @@ from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.vllm_multi_process_adapter import LoadStoreOp
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations.lmcache._options import check_options
@@ -41,10 +43,11 @@ from poolkv.integrations.vllm.connector._refusals import check_config, require, 
 from poolkv.integrations.vllm.connector._saves import Saves
 from poolkv.integrations.vllm.weights.facts import plain
 from poolkv.integrations.vllm.weights.hashes import describe
+from poolkv.integrations.vllm.weights.resets import Reset
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
 
-# A request waits for its load for so many of LMCache's `heartbeat_interval`.
-_LOAD_HEARTBEATS = 3
+# A request or a reset waits for a transfer for so many of LMCache's `heartbeat_interval`.
+_PATIENCE_HEARTBEATS = 3
 
 _log = logging.getLogger("vllm.poolkv")
 
@@ -108,11 +111,12 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             _start_stores,
         )
         self._recall = PageRecall(
-            self._watcher, self._provenance, self._saves, self._is_loading, self._end_transfers
+            self._watcher, self._provenance, self._saves, self._is_loading, self._end_or_give_up
         )
-        patience = _LOAD_HEARTBEATS * self.scheduler_adapter._heartbeat_interval
+        self._watcher.before_unmapping = self._require_all_pages
+        self._patience = _PATIENCE_HEARTBEATS * self.scheduler_adapter._heartbeat_interval
         self._lost = LostLoads(
-            self._watcher, self._provenance, self._saves, self._end_transfers, patience
+            self._watcher, self._provenance, self._saves, self._end_transfers, self._patience
         )
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
@@ -153,10 +157,16 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         return super().request_finished(request, block_ids)
 
     def has_pending_push_work(self) -> bool:
-        return not self._saves.is_empty() or self._is_loading()
+        """Only steps bring reports. But a pause waits for none of a transfer that was given up."""
+        is_paused = self._watcher.scheduler.pause_state != PauseState.UNPAUSED
+        return self._awaits_transfers() or (bool(self._lost.kept_pages()) and not is_paused)
 
     def has_pending_block_frees(self) -> bool:
         return self._saves.will_free_pages()
+
+    def reset_cache(self) -> Any:
+        """No chunk can be stale, so a pause need not wait for LMCache's server to clear them."""
+        return self._watcher.resets.is_vllms_own or super().reset_cache()
 
     def _get_or_create_request_tracker(self, request: Any) -> Any:
         """LMCache takes a request's limit on its stores as the client has written it."""
@@ -207,15 +217,29 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         sizes = self._group_tokens_per_block
         return [table[start // n : end // n] for table, n in zip(tables, sizes, strict=True)]
 
+    def _awaits_transfers(self) -> bool:
+        return not self._saves.is_empty() or self._is_loading()
+
     def _is_loading(self) -> bool:
         """For a request that has ended too, and for one of whose load vLLM has yet to tell us."""
         provenance = self._provenance
-        return provenance.has_own_loads() or provenance.is_loading() or self._lost.holds_pages()
+        return provenance.has_own_loads() or provenance.is_loading()
 
-    def _end_transfers(self) -> bool:
-        if have_ended := all(self._watcher.call_workers(_wait_for_transfers)):
+    def _end_transfers(self, patience: float = math.inf) -> bool:
+        if have_ended := all(self._watcher.call_workers(_wait_for_transfers, args=(patience,))):
             self._lost.on_workers_idle()
         return have_ended
+
+    def _end_or_give_up(self, _reset: Reset) -> None:
+        if not self._end_transfers(self._patience if self._awaits_transfers() else 0):
+            self._lost.on_workers_stalled()
+
+    def _require_all_pages(self) -> None:
+        if not self._end_transfers():
+            raise RuntimeError(
+                "LMCache's server has stalled, and may yet copy pages that this call would take "
+                "away; let it go on or restart it, and try again"
+            )
 
     # In a worker.
 
@@ -261,7 +285,7 @@ def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
             adapter._completed_store_requests[session] = 1
 
 
-def _wait_for_transfers(worker: Any) -> bool:
+def _wait_for_transfers(worker: Any, patience: float) -> bool:
     if worker.device.type != "cpu":
         torch.accelerator.synchronize()  # A step may still be under way.
-    return bool(get_kv_transfer_group().transfers.wait())
+    return bool(get_kv_transfer_group().transfers.wait(patience))

@@ -71,9 +71,9 @@ class Transfers:
             for table, entries in hidden:
                 table.update(entries)
 
-    def wait(self) -> bool:
+    def wait(self, patience: float) -> bool:
         """False if the server may still copy some pages."""
-        deadline = time.monotonic() + self._adapter._mq_timeout
+        deadline = time.monotonic() + min(patience, self._adapter._mq_timeout)
         while any(map(self._is_under_way, self._futures())):
             if time.monotonic() >= deadline:
                 return False

@@ -5,7 +5,8 @@ from __future__ import annotations
 import numpy as np
 import torch
 
-from poolkv.integrations._cache import Block, BlockCache, Deadline
+from poolkv.integrations._cache import Block, BlockCache
+from poolkv.integrations._loan import Loan, UnderLoan
 from poolkv.integrations.paged.pages import Fence, Group, Value, count_leading, keys_of
 
 
@@ -19,10 +20,12 @@ class HostPages:
         passed: Fence = torch.cpu.Event()
         return passed
 
-    def load(self, batch: list[Value], deadline: Deadline) -> int:
+    def load(self, batch: list[Value], loan: Loan) -> int:
+        deadline = UnderLoan(self._cache.timeout, loan)
         return count_leading(self._cache.load(keys_of(batch), self._blocks(batch), deadline))
 
-    def save(self, batch: list[Value], deadline: Deadline) -> int:
+    def save(self, batch: list[Value], loan: Loan) -> int:
+        deadline = UnderLoan(self._cache.timeout, loan)
         return count_leading(self._cache.save(keys_of(batch), self._blocks(batch), deadline))
 
     def _blocks(self, batch: list[Value]) -> list[Block]:

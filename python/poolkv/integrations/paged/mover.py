@@ -11,6 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
 from poolkv.integrations._cache import BlockCache, Deadline
+from poolkv.integrations._loan import Loan, Recalled
 from poolkv.integrations.paged.device import Device
 from poolkv.integrations.paged.host import HostPages
 from poolkv.integrations.paged.pages import (
@@ -29,7 +30,7 @@ _log = logging.getLogger("poolkv")
 
 @dataclass(frozen=True)
 class _Direction:
-    move: Callable[[list[Value], Deadline], int]
+    move: Callable[[list[Value], Loan], int]
     threads: ThreadPoolExecutor
     batch_bytes: int
     max_queued_seconds: float
@@ -50,6 +51,7 @@ class Mover:
         """`device` is for taking a device's path with a cache that is in the host's memory."""
         self._cache = cache
         self._threads = threads
+        self._transfers: set[_Transfer] = set()
         self._page_bytes = [page_bytes(group) for group in groups]
         is_on_host = device is None and groups[0][0].is_cpu
         device = device or Device(groups[0][0].device)
@@ -72,6 +74,11 @@ class Mover:
     def save(self, values: list[Value]) -> Future[list[Value]]:
         return self._start(self._saving, values)
 
+    def recall_pages(self) -> None:
+        """Ends every transfer now, as if it had moved nothing."""
+        for transfer in [*self._transfers]:
+            transfer.abandon()
+
     def wait_for_steps(self) -> None:
         self._pages.fence().synchronize()
 
@@ -81,7 +88,9 @@ class Mover:
             threads.shutdown(cancel_futures=True)
 
     def _start(self, direction: _Direction, values: list[Value]) -> Future[list[Value]]:
-        transfer = _Transfer(direction, values, self._page_bytes, self._cache.timeout)
+        transfer = _Transfer(direction, values, self._page_bytes)
+        self._transfers.add(transfer)
+        transfer.rest.add_done_callback(lambda _: self._transfers.remove(transfer))
         self._step_waiter.submit(transfer.start_after, self._pages.fence(), self._threads)
         return transfer.rest
 
@@ -93,14 +102,12 @@ class _Transfer:
     given up. One joins the threads' queue as another ends, so a short transfer passes a long one.
     """
 
-    def __init__(
-        self, direction: _Direction, values: list[Value], page_bytes: list[int], timeout: float
-    ) -> None:
+    def __init__(self, direction: _Direction, values: list[Value], page_bytes: list[int]) -> None:
         self.rest: Future[list[Value]] = Future()
         self._direction = direction
         self._values = values
         self._page_bytes = page_bytes
-        self._timeout = timeout
+        self._loan = Loan()
         self._lock = threading.Lock()
         self._first_failed = len(values)
         self._waiting: deque[list[int]] = deque()
@@ -118,6 +125,13 @@ class _Transfer:
         with self._lock:
             self._go_on(threads)
 
+    def abandon(self) -> None:
+        self._loan.recall()
+        with self._lock:
+            self._first_failed = 0
+            if not self.rest.done():
+                self.rest.set_result(self._values)
+
     def _batches(self) -> list[list[int]]:
         """The indices of each one's values."""
         alike = defaultdict(list)
@@ -134,7 +148,7 @@ class _Transfer:
             if self._waiting and self._waiting[0][0] < self._first_failed:
                 self._under_way += 1
                 self._direction.threads.submit(self._run, self._waiting.popleft())
-        if self._under_way == 0:
+        if self._under_way == 0 and not self.rest.done():
             self.rest.set_result(self._values[self._first_failed :])
 
     def _may_begin(self) -> bool:
@@ -146,7 +160,9 @@ class _Transfer:
             if batch[0] < self._first_failed and (self._has_begun or self._may_begin()):
                 self._has_begun = True
                 values = [self._values[index] for index in batch]
-                moved = self._direction.move(values, Deadline(self._timeout))
+                moved = self._direction.move(values, self._loan)
+        except Recalled:
+            pass
         except Exception:
             _log.exception("a load or a save failed")
         with self._lock:

@@ -7,7 +7,7 @@ from typing import Protocol
 
 import torch
 
-from poolkv.integrations._cache import Deadline
+from poolkv.integrations._loan import Loan
 
 Group = list[torch.Tensor]
 
@@ -40,9 +40,9 @@ class Pages(Protocol):
     def fence(self) -> Fence:
         """Passes once the device has done all that this thread has asked of it so far."""
 
-    def load(self, batch: list[Value], deadline: Deadline) -> int: ...
+    def load(self, batch: list[Value], loan: Loan) -> int: ...
 
-    def save(self, batch: list[Value], deadline: Deadline) -> int: ...
+    def save(self, batch: list[Value], loan: Loan) -> int: ...
 
 
 def page_bytes(group: Group) -> int:

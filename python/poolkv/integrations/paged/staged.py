@@ -7,6 +7,7 @@ import threading
 import torch
 
 from poolkv.integrations._cache import Block, BlockCache, Deadline
+from poolkv.integrations._loan import Loan
 from poolkv.integrations.paged.device import Device
 from poolkv.integrations.paged.lane import Lane
 from poolkv.integrations.paged.pages import (
@@ -35,16 +36,20 @@ class StagedPages:
     def fence(self) -> Fence:
         return self._device.fence()
 
-    def load(self, batch: list[Value], deadline: Deadline) -> int:
+    def load(self, batch: list[Value], loan: Loan) -> int:
+        deadline = Deadline(self._cache.timeout)
         buffer, blocks = self._stage(batch, LOAD_BATCH_BYTES)
         loaded = count_leading(self._cache.load(keys_of(batch), blocks, deadline))
         if loaded:  # The rest of the buffer has other requests' bytes.
-            self._inward.scatter(buffer[: loaded * self._size_of(batch[0])], batch[:loaded])
+            with loan.copying():
+                self._inward.scatter(buffer[: loaded * self._size_of(batch[0])], batch[:loaded])
         return loaded
 
-    def save(self, batch: list[Value], deadline: Deadline) -> int:
+    def save(self, batch: list[Value], loan: Loan) -> int:
+        deadline = Deadline(self._cache.timeout)
         buffer, blocks = self._stage(batch, SAVE_BATCH_BYTES)
-        self._outward.gather(batch, buffer)
+        with loan.copying():
+            self._outward.gather(batch, buffer)
         return count_leading(self._cache.save(keys_of(batch), blocks, deadline))
 
     def _size_of(self, value: Value) -> int:

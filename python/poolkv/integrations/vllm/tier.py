@@ -20,6 +20,7 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, Tra
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
 from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
+from poolkv.integrations._loan import Loan, UnderLoan, wait_unless_stalled
 from poolkv.integrations.vllm.weights.refusals import refuse_untrue_hashes
 from poolkv.integrations.vllm.weights.resets import Reset
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
@@ -94,7 +95,9 @@ class PoolKVTier(SecondaryTierManager):
             self._quarantine.on_discarded = self._drop_saves
         self._watcher.after_check = self._warn_if_out
         self._transfers: set[int] = set()  # The jobs that may be waiting for poolkv.
+        self._loan = Loan()
         self._watcher.resets.is_held_up = self._holds_up
+        self._watcher.before_reset.append(self._take_back_chunks)
         self._cache = BlockCache(**settings)
         if self.access_mode.value != "read":
             self._watcher.resets.clear_pool = self._cache.clear
@@ -106,6 +109,7 @@ class PoolKVTier(SecondaryTierManager):
         renew_after_fork(self)
 
     def renew(self) -> None:
+        self._loan = Loan()
         self._lookups = _Lookups(self.tier_type, self._contains)
 
     def lookup(self, key: OffloadKey, req_context: ReqContext) -> LookupResult:
@@ -149,6 +153,13 @@ class PoolKVTier(SecondaryTierManager):
         """Or the scheduler would wait in `drain_jobs`."""
         return reset.includes_connector and bool(self._transfers)
 
+    def _take_back_chunks(self, reset: Reset) -> None:
+        """In its caller's process. A clear waits, or a save could come after it."""
+        if self._holds_up(reset) and not reset.clears_pool:
+            wait_unless_stalled(self._jobs.unfinished_saves(), self._cache)
+            self._loan.recall()
+            self._loan = Loan()
+
     def _is_in_pool(self) -> bool:
         """Not while a reset waits, which new transfers could put off for ever."""
         resets = self._watcher.resets
@@ -187,7 +198,7 @@ class PoolKVTier(SecondaryTierManager):
         keys = list(job.keys)
         chunks = [int(chunk) for chunk in job.chunk_ids]
         names, is_in_pool = self._names(keys), self._is_in_pool()
-        deadline = Deadline(self._cache.timeout)
+        deadline = UnderLoan(self._cache.timeout, self._loan)
         if is_in_pool:
             self._transfers.add(job.job_id)
 

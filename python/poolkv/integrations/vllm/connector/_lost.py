@@ -40,13 +40,15 @@ class LostLoads:
         self._failures_seen = watcher.failed_steps
         # Loads that were under way at a failure, each with the last step that could report it.
         self._doubtful: dict[str, int] = {}
-        # Until its true report comes, each with the pages that it may still write to.
-        self._given_up: dict[str, list[Any]] = {}
+        self._given_up: set[str] = set()  # Until its true report comes.
+        self._kept: dict[str, list[Any]] = {}  # The pages that each may still write to.
         # Waiting requests that did not fit beside those pages, and how many were free then.
         self._too_large: dict[str, int] = {}
         watcher.amend_output = self._amend
         self._allocate = self._tables.allocate_slots
         self._tables.allocate_slots = self._try_to_allocate
+        self._reset = self._tables.reset_prefix_cache
+        self._tables.reset_prefix_cache = self._reset_around_kept_pages
         self._is_unblocked = watcher.scheduler._handle_blocked_waiting_request
         watcher.scheduler._handle_blocked_waiting_request = self._may_start
 
@@ -54,19 +56,43 @@ class LostLoads:
         """vLLM counts ranks' reports by request, and would mix up those of two loads."""
         return request.request_id not in self._given_up
 
-    def holds_pages(self) -> bool:
-        return any(self._given_up.values())
+    def kept_pages(self) -> list[list[Any]]:
+        """Those of each load and save that was given up."""
+        return [*self._kept.values(), *self._saves.pages_given_up()]
 
     def on_workers_idle(self) -> None:
-        for pages in self._given_up.values():
-            self._tables.block_pool.free_blocks(reversed(pages))
-            pages.clear()
+        self._saves.on_workers_idle()
+        while self._kept:
+            self._tables.block_pool.free_blocks(reversed(self._kept.popitem()[1]))
+
+    def on_workers_stalled(self) -> None:
+        self._saves.give_up(begun_before=math.inf)
+        for request_id in self._under_way:
+            self._keep_pages(request_id)
+
+    def _keep_pages(self, request_id: str) -> None:
+        if request_id not in self._kept:
+            tables = self._tables.get_blocks(request_id).blocks
+            pages = [page for table in tables for page in table if not page.is_null]
+            self._tables.block_pool.touch(pages)
+            self._kept[request_id] = pages
+
+    def _reset_around_kept_pages(self) -> bool:
+        """vLLM wants all pages free. But it only forgets their hashes, and gives none out."""
+        pool, kept = self._tables.block_pool, self.kept_pages()
+        for pages in kept:
+            pool.free_blocks(pages)
+        try:
+            return bool(self._reset())
+        finally:
+            for pages in kept:
+                pool.touch(pages)
 
     def _try_to_allocate(self, request: Any, *args: Any, **kwargs: Any) -> Any:
         pages = self._allocate(request, *args, **kwargs)
         if pages is not None:
             self._too_large.pop(request.request_id, None)  # It may wait on, for its load.
-        elif request.status != RequestStatus.RUNNING and self.holds_pages():
+        elif request.status != RequestStatus.RUNNING and self._kept:
             self._too_large[request.request_id] = self._tables.block_pool.get_num_free_blocks()
         return pages
 
@@ -74,7 +100,7 @@ class LostLoads:
         """vLLM serves nobody behind a request that does not fit, and a stall may never end."""
         if not self._is_unblocked(request):
             return False
-        if not self.holds_pages():
+        if not self._kept:
             self._too_large.clear()
         too_few = self._too_large.get(request.request_id)
         return too_few is None or self._tables.block_pool.get_num_free_blocks() > too_few
@@ -83,9 +109,10 @@ class LostLoads:
         self._note_failures()
         news = output.kv_connector_output
         reported = set(news.finished_recving or ()) if news else set()
-        late = reported & self._given_up.keys()
-        for request_id in late:
-            self._tables.block_pool.free_blocks(reversed(self._given_up.pop(request_id)))
+        late = reported & self._given_up
+        self._given_up -= late
+        for request_id in reported & self._kept.keys():
+            self._tables.block_pool.free_blocks(reversed(self._kept.pop(request_id)))
         failed = self._end_doubtful(reported) | self._end_stalled(reported)
         if not (late or failed):
             return output
@@ -98,7 +125,6 @@ class LostLoads:
     def _note_failures(self) -> None:
         failures = self._watcher.failed_steps
         if self._failures_seen != failures and self._end_transfers():
-            self._saves.on_workers_idle()
             self.on_workers_idle()
             next_step = self._watcher.quarantine.steps_planned + 1
             self._doubtful = dict.fromkeys(self._under_way, next_step)
@@ -110,17 +136,16 @@ class LostLoads:
         ended = {each for each, last in self._doubtful.items() if each in reported or last <= step}
         for request_id in ended:
             del self._doubtful[request_id]
-        self._given_up.update((each, []) for each in ended - reported)
+        self._given_up |= ended - reported
         return ended
 
     def _end_stalled(self, reported: set[str]) -> set[str]:
         too_early = time.monotonic() - self._patience
+        self._saves.give_up(too_early)
         old = {each for each, began in self._under_way.items() if began < too_early}
         stalled = old.difference(reported, self._doubtful, self._given_up)
         for request_id in stalled:
             _log.warning("a load has stalled, and its request goes on in other pages")
-            tables = self._tables.get_blocks(request_id).blocks
-            pages = [page for table in tables for page in table if not page.is_null]
-            self._tables.block_pool.touch(pages)
-            self._given_up[request_id] = pages
+            self._keep_pages(request_id)
+        self._given_up |= stalled
         return stalled

@@ -48,6 +48,7 @@ class Provenance:
         self._are_adapters_suspect = False  # A call has come since they were last checked.
         self._may_be_displaced = False
         self._slot_holders: dict[str, Any] = {}  # Requests.
+        self._slot_waiters: dict[str, Any] = {}  # Likewise, the oldest first.
         config = watcher.config
         self._slots = config.lora_config.max_loras if config.lora_config else 0
         # Older CPU kernels give an adapter to all requests in a batch, if any of them has one.
@@ -127,6 +128,7 @@ class Provenance:
         self._stale_loads.discard(request_id)
         if request_id not in self.own_loads:  # No load began, so none will be reported.
             self._dropped_loads.discard(request_id)
+        self._slot_waiters.pop(request_id, None)
         holder = self._slot_holders.pop(request_id, None)
         if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:
             self._may_be_displaced = True  # Its step may have loaded what we could not.
@@ -159,14 +161,23 @@ class Provenance:
         """Before a request gets pages. It waits for a slot, and for a step after new hashes."""
         request_id, lora = request.request_id, request.lora_request
         if (lora or self._adapters_leak) and request_id not in self._slot_holders:
-            if self._has_slot_for(request):
-                self._slot_holders[request_id] = request
+            self._slot_waiters[request_id] = request
             return True
         inputs = (each.identifier for each in request.mm_features)
         if request_id in self._private or self._watcher.stale_inputs.isdisjoint(inputs):
             return False
         self._make_private(request)
         return True
+
+    def _give_slots(self) -> None:
+        """Where requests with and without adapters exclude each other, the two kinds take turns."""
+        holders, waiters = self._slot_holders.values(), [*self._slot_waiters.values()]
+        kinds = {bool(each.lora_request) for each in (*holders, *waiters)}
+        # A session's turn may never end.
+        if holders and len(kinds) > 1 and not any(each.resumable for each in holders):
+            return
+        for request in filter(self._has_slot_for, waiters):
+            self._slot_holders[request.request_id] = self._slot_waiters.pop(request.request_id)
 
     def _has_slot_for(self, request: Any) -> bool:
         loras = [each.lora_request for each in (request, *self._slot_holders.values())]
@@ -194,6 +205,7 @@ class Provenance:
         if self._are_adapters_suspect:
             self._adapters.clear()
         self._are_adapters_suspect = self._may_be_displaced = False
+        self._give_slots()
         requests = [each for each in self._slot_holders.values() if each.lora_request]
         self._activate([each.lora_request for each in requests])
         for request in requests:

@@ -17,9 +17,9 @@ class PageRecall:
         provenance: Provenance,
         saves: Saves,
         is_loading: Callable[[], bool],
-        end_transfers: Callable[[], bool],
+        end_transfers: Callable[[Reset], object],
     ) -> None:
-        """`end_transfers` gives whether neither a transfer nor a step touches a page any more."""
+        """After `end_transfers`, only transfers that were given up may touch a page."""
         self._scheduler = watcher.scheduler
         self._resets = watcher.resets
         self._provenance = provenance
@@ -27,7 +27,7 @@ class PageRecall:
         self._is_loading = is_loading
         self._end_transfers = end_transfers
         watcher.resets.is_held_up = self._holds_up
-        watcher.before_reset = self._take_back_pages
+        watcher.before_reset.append(self._take_back_pages)
 
     def forbids_transfers(self) -> bool:
         """While the pool is cleared, or a reset waits that new ones could put off for ever."""
@@ -41,14 +41,15 @@ class PageRecall:
         has_transfers = not self._saves.is_empty() or self._is_loading()
         return has_transfers and self._could_reset(reset.preempts_all)
 
-    def _take_back_pages(self, preempts_all: bool) -> None:
+    def _take_back_pages(self, reset: Reset) -> None:
         """Only an engine in its caller's process still has transfers by now.
 
         It has no loop in which to see them end, and so its caller waits here.
         """
-        if not self._could_reset(preempts_all) or not self._end_transfers():
+        if not self._could_reset(reset.preempts_all):
             return
-        self._saves.on_workers_idle()
+        self._end_transfers(reset)
+        self._saves.end_awaited()
         self._provenance.drop_loads()
         # For a connector's sake vLLM keeps pages until it has heard that their last step has ended.
         for request in self._scheduler.running:

@@ -70,6 +70,10 @@ def check_config(config: Any) -> None:
         known = STATELESS_DRAFTS if is_through_lmcache else (*_PAGED_DRAFTS, *STATELESS_DRAFTS)
         require(method in known, f"it can speculate with {', '.join(known)}, but not with {method}")
     require(
+        vllm.__version_tuple__ >= (0, 36) or not config.aux_output_config.enabled,
+        "with --enable-return-routed-experts, this vLLM ends at its first hit; use vLLM 0.36",
+    )
+    require(
         not config.cache_config.use_replayssm,
         "--use-replayssm keeps a part of each state outside its page",
     )

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import itertools
+import math
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -19,6 +21,8 @@ class _Save:
     values: list[Any]  # Each has a `name`.
     held_pages: list[Any]
     ranks_left: int
+    began: float = math.inf
+    is_given_up: bool = False  # It keeps its pages, but nothing waits for it.
 
 
 class Saves:
@@ -49,7 +53,15 @@ class Saves:
         self._quarantine.on_discarded = self._end
 
     def is_empty(self) -> bool:
-        return not self._saves
+        """But for those that were given up."""
+        return all(save.is_given_up for save in self._saves.values())
+
+    def give_up(self, begun_before: float) -> None:
+        for save in self._saves.values():
+            save.is_given_up |= save.began < begun_before
+
+    def pages_given_up(self) -> list[list[Any]]:
+        return [save.held_pages for save in self._saves.values() if save.is_given_up]
 
     def has(self, name: bytes) -> bool:
         return name in self._names
@@ -85,10 +97,16 @@ class Saves:
         self._quarantine.discard()
         self._end([*self._saves])
 
+    def end_awaited(self) -> None:
+        self._quarantine.discard()
+        self._end([number for number, save in self._saves.items() if not save.is_given_up])
+
     def _start(self, numbers: list[int]) -> None:
         """Not with a step, since an engine in its caller's process may never take another."""
         if self._check_adapters():
             values = {number: self._saves[number].values for number in numbers}
+            for number in numbers:
+                self._saves[number].began = time.monotonic()
             self._call_workers(self._start_in_worker, args=(values,))
         else:
             self._end(numbers)

@@ -10,6 +10,7 @@ from typing import Any
 import torch
 
 from poolkv.integrations._cache import BlockCache
+from poolkv.integrations._loan import wait_unless_stalled
 from poolkv.integrations.paged import Mover
 from poolkv.integrations.vllm.connector._messages import Orders, Report, Shard, Value
 from poolkv.integrations.vllm.connector._shards import Shards
@@ -18,7 +19,7 @@ _sides: weakref.WeakValueDictionary[tuple[str, int], WorkerSide] = weakref.WeakV
 
 
 def share_saves(worker: Any, holders: dict[Shard, list[int]]) -> None:
-    """The scheduler calls this and the next two in each worker, between steps."""
+    """The scheduler calls this and the next three in each worker, between steps."""
     _side_of(worker).holders = holders
 
 
@@ -28,6 +29,10 @@ def start_saves(worker: Any, saves: dict[int, list[Value]]) -> None:
 
 def wait_for_transfers(worker: Any) -> None:
     _side_of(worker).wait_for_transfers()
+
+
+def recall_pages(worker: Any) -> None:
+    _side_of(worker).recall_pages()
 
 
 def _side_of(worker: Any) -> WorkerSide:
@@ -67,6 +72,12 @@ class WorkerSide:
         wait(self._loads.values())
         wait(self._saves.values())
         self._mover.wait_for_steps()
+
+    def recall_pages(self) -> None:
+        """The same, but it gives up the loads, and the saves of a silent store."""
+        self._mover.wait_for_steps()
+        wait_unless_stalled(self._saves.values(), self._cache)
+        self._mover.recall_pages()
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those among them that must start afresh."""

@@ -25,7 +25,7 @@ from poolkv.integrations.vllm.weights.check import Check, Reading
 from poolkv.integrations.vllm.weights.facts import page_facts, server_facts, worker_facts
 from poolkv.integrations.vllm.weights.quarantine import Quarantine
 from poolkv.integrations.vllm.weights.refusals import engines_behind_a_block, refuse_unseen_weights
-from poolkv.integrations.vllm.weights.resets import Resets
+from poolkv.integrations.vllm.weights.resets import Reset, Resets
 
 # Any other call to the workers may have changed the weights, whatever it is called.
 _READ_ONLY_CALLS = (
@@ -38,6 +38,8 @@ _READ_ONLY_CALLS = (
     "sample_tokens",
     "take_draft_token_ids",
 )
+# These take the pages' memory away, or let a reload borrow it.
+_UNMAPPING_CALLS = ("checkpoint_prepare", "discard", "set_kv_cache_reclaimable", "sleep")
 # Against writes that come with no call, a busy engine spends this share of its time on audits.
 _AUDIT_SHARE = 0.005
 _MIN_AUDIT_SECONDS = 1.0
@@ -86,7 +88,8 @@ class Watcher:
         self.after_check: Callable[[], None] = lambda: None
         self.before_step: Callable[[], None] = lambda: None
         self.amend_output: Callable[[Any], Any] = lambda output: output
-        self.before_reset: Callable[[bool], None] = lambda preempts_all: None
+        self.before_reset: list[Callable[[Reset], None]] = []
+        self.before_unmapping: Callable[[], None] = lambda: None
         self.call_workers = executor.collective_rpc
         self._executor = executor
         self._engines = engines_behind_a_block(self.config)
@@ -156,6 +159,8 @@ class Watcher:
         self._is_suspect = True
 
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
+        if method in _UNMAPPING_CALLS and not _ends_borrowing(method, kwargs):
+            self.before_unmapping()
         if method not in _READ_ONLY_CALLS:
             self._expect_a_change()
         if self._agreed and method == "synchronize_device":
@@ -180,7 +185,8 @@ class Watcher:
 
     def _on_reset(self, reset_running_requests: bool = False, reset_connector: bool = False) -> Any:
         self._expect_a_change()  # Whoever writes to the weights directly must reset the cache too.
-        self.before_reset(reset_running_requests)
+        for prepare in self.before_reset:
+            prepare(self.resets.of(reset_running_requests, reset_connector))
         is_done = self._reset(reset_running_requests, reset_connector)
         if is_done and reset_connector:
             self.is_mixed = self._has_run = False
@@ -315,6 +321,10 @@ class Watcher:
                 "what its new experts compute in poolkv under the old weights' name"
             )
         return self._agreed[1]
+
+
+def _ends_borrowing(method: str, options: dict[str, Any]) -> bool:
+    return method == "set_kv_cache_reclaimable" and options.get("args") == (False,)
 
 
 def _name_of_all(engines: list[str | None], experts: frozenset[str]) -> str | None:
