@@ -54,4 +54,6 @@ probes with 25. And 4 s of random chains gave from 24.6 to 28.6. It now counts t
 
 Once, on a very busy machine, a paused owner of `test_an_owner_that_has_called_on_a_backup_does_not_stop_the_good_masters`
 was found dead. Neither its log nor the kernel's had anything, and 50 more runs passed. It is not traced. One guess is a
-signal that was meant for an earlier process with its number: `Node.kill` goes by the number alone.
+signal that was meant for an earlier process with its number: `Node.kill` went by the number alone, and the machine has 32,768.
+So a test whose node had ended by itself could kill another test's. The harness now compares the process's time of birth
+(`tests/cluster/test_harness.py`). That this was the cause is not proven, so a crash is now reported with its exit status.

@@ -129,11 +129,21 @@ def accepts_connections(port: int) -> bool:
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-def _state_of(pid: int) -> str:
+def _stat_of(pid: int) -> list[str]:
+    """The fields after its name. Empty if there is no such process."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
-        return "Z"
+        return []
+
+
+def _state_of(pid: int) -> str:
+    return (_stat_of(pid) or ["Z"])[0]
+
+
+def _birth_of(pid: int) -> str | None:
+    """On a busy machine, a number that is given up is another process's within seconds."""
+    return stat[19] if (stat := _stat_of(pid)) else None
 
 
 @contextmanager
@@ -150,6 +160,7 @@ class Node:
     def __init__(self, entry: dict, directory: Path) -> None:
         self.name: str = entry["name"]
         self.pid: int = entry["pid"]
+        self._birth = _birth_of(self.pid)
         self.argv: list[str] = entry["argv"]
         self.address: str = entry["address"]
         self.http: str = entry["http"]
@@ -172,7 +183,10 @@ class Node:
         return self._log.read_text(errors="replace")
 
     def is_running(self) -> bool:
-        return not self._killed and _state_of(self.pid) != "Z"
+        return not self._killed and _state_of(self.pid) != "Z" and self._has_its_number()
+
+    def _has_its_number(self) -> bool:
+        return _birth_of(self.pid) == self._birth
 
     def died_by_itself(self) -> bool:
         return not self._killed and not self.is_running()
@@ -229,7 +243,10 @@ class Node:
         # The main thread is a zombie before the others have closed the process's sockets.
         threads = Path(f"/proc/{self.pid}/task")
         wait_until(
-            lambda: not self.is_running() and len(list(threads.glob("*"))) <= 1,
+            lambda: (
+                not self._has_its_number()
+                or (not self.is_running() and len(list(threads.glob("*"))) <= 1)
+            ),
             f"{self.name} has ended",
         )
         self._killed = True
@@ -245,6 +262,7 @@ class Node:
         with self._log.open("ab") as log:
             self._child = subprocess.Popen(argv, stdout=log, stderr=log)
         self.pid = self._child.pid
+        self._birth = _birth_of(self.pid)
         self._killed = False
 
     def argv_with(self, flag: str, value: object) -> list[str]:
@@ -367,11 +385,11 @@ class Cluster:
         for client in self._clients:
             client.close()
         nodes = self.masters + self.owners + self.keepers
-        crashed = [node.name for node in nodes if node.died_by_itself()]
+        crashed = {node.name: node.exit_status() for node in nodes if node.died_by_itself()}
         for node in nodes:
             node.kill()
         for log in sorted(self.dir.rglob("*.log")):
             # pytest shows this only for a test that failed.
             logging.info("%s:\n%s", log.name, log.read_bytes()[-6000:].decode(errors="replace"))
         shutil.rmtree(self.dir)
-        assert not crashed, f"crashed: {crashed}"
+        assert not crashed, f"crashed, with these statuses: {crashed}"

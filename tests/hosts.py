@@ -94,10 +94,10 @@ class Hosts:
         """Fails if a daemon crashed. One that a test expects to end has had its `exit_status`."""
         for client in self._clients:
             client.close()
-        crashed = [node.name for node in self._nodes if node.died_by_itself()]
+        crashed = {node.name: node.exit_status() for node in self._nodes if node.died_by_itself()}
         for node in self._nodes:
             node.kill()
         for log in sorted(self.dir.glob("*.log")):
             logging.info("%s:\n%s", log.name, log.read_bytes()[-6000:].decode(errors="replace"))
         shutil.rmtree(self.dir)
-        assert not crashed, f"crashed: {crashed}"
+        assert not crashed, f"crashed, with these statuses: {crashed}"
