@@ -235,7 +235,10 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
                                leader_->proposals.format() < kNewestFormat;
   std::string fault = fault_of(order);
   if (fault.empty() && awaits_decision && !is_finishing_upgrade()) {
-    fault = obstacles_to(kNewestFormat, context_.format_status());
+    // An older tool means its own format, and the rise would end its link before the answer.
+    fault = context_.outbox.address(link).format < kNewestFormat
+                ? "this tool is older than the masters; finish the upgrade with their release's"
+                : obstacles_to(kNewestFormat, context_.format_status());
   }
   if (order.action > protocol::Action::kFinishUpgrade && leader_ &&
       leader_->proposals.format() < Format::k11) {
