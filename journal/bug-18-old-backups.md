@@ -75,6 +75,30 @@ They are written within 100 ms of a change, and synced at once after a quiet sec
 **The cost.** A thread, and up to ten writes and one sync a second, of some 70 bytes for each shard. A plain restart no longer withdraws an owner's word, as it never did with a keeper or a disk.
 So an owner of a false history, or one that was off for 8,192 of a group's leaders, stops that group until it is stopped or starts with `--fresh`. The status names it.
 
-**What nothing can tell, and K17.** A backup passes only if no owner that is heard has a record of anything later. So the records were emptied or put back too, or their owners have been off since the backup,
-or all later writes fell into the last second before a power cut, or the last 100 ms before a crash. `reclaim-disks` can bring a deleted value back only then, and used to whenever the owners' disks were old copies.
-An owner that is started by hand, with its socket in `/run` and no `--state-dir`, loses its record at a reboot.
+## The records' own gaps
+
+A reader of that fix listed five. `test_witness_records.py` has a test of each.
+
+| Gap | Fix |
+|---|---|
+| A power cut took the last second of a record, and `reclaim-disks` could then bring back a value that was deleted in it (K17). | An owner acknowledges a delete, a clear, or a put that is not `if_absent` only once its record is synced. |
+| A stop wrote its last record, but synced it only if a second had passed. Nobody synced the folder. | Both are synced. |
+| With the socket in `/run` and no `--state-dir`, a boot took the record. | If the socket's folder is in memory, the default is one in `/var/tmp`, where any user can write. |
+| A hung folder blocked the start. | Only the writer's thread touches it. After 3 s the owner goes on, and abstains from roll calls until it has read the record, unless it has a kept pool or has heard a leader. |
+| The chart could not give `--fresh` to one start. | A file `SOCKET.fresh` does so, and that start removes it. A value in the chart would have restarted every owner. |
+
+We had turned down a sync before every answer. But a save needs none, and that is what engines do. The other choice was for a holder to sync before it confirms a revocation.
+That misses a holder which is off, and revocations name no commit.
+
+**The cost.** Those writes wait for one more sync, which all of a host's share: never beyond their deadline or 250 ms, and not at all while the folder's syncs take longer than that.
+
+## What is still open
+
+A backup elects if no owner that is heard has a record of anything later:
+
+- The records were emptied, by `--fresh` or with the host, or put back too. Or their owners have been off since the backup, and those that know better are out of reach.
+- The power failed, and all writes since the backup fell into its last second, and nobody who is heard had synced them. They were then saves, or the tool's `namespace clear`, or their owner's folder was slow or failing, or their deadline came first.
+
+In the first case [the two runs](roll-call.md#a-backup-whose-witnesses-are-all-gone) are alike in every disk and message. To count no owner without a record would only make each power cut of stateless hosts need a person,
+who could tell no better. The second could be closed, but only if saves waited too, and a hung system disk stopped its host's writes.
+`test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records` shows the first, and is expected to fail.

@@ -35,3 +35,13 @@ class DiskShim:
     def set(self, fault: str | None) -> None:
         assert fault is None or fault in FAULTS
         self._switch.write_text(fault or "")
+
+    def track_witness_syncs(self) -> None:
+        self._switch.write_text("volatile")
+
+
+def take_back_unsynced(state_dir: Path) -> None:
+    """As a power cut may. The owners must have run under `track_witness_syncs`."""
+    for file in state_dir.glob("*.witness?"):
+        synced = Path(f"{file}.synced")
+        file.write_bytes(synced.read_bytes() if synced.exists() else b"")

@@ -41,6 +41,16 @@ std::string suffer(int file) {
   return fault;
 }
 
+// All that a power cut would surely leave of a witness record.
+void copy_if_witness_file(int file) {
+  std::error_code has_no_name;
+  const auto path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), has_no_name);
+  if (path.extension().string().starts_with(".witness") && current_fault() == "volatile") {
+    std::ofstream(path.string() + ".synced") << std::ifstream(path).rdbuf();
+  }
+}
+
 int fail_with(int error) {
   errno = error;
   return -1;
@@ -77,5 +87,6 @@ extern "C" ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset
 }
 
 extern "C" int fdatasync(int file) {
+  copy_if_witness_file(file);
   return suffer(file) == "failing" ? fail_with(EIO) : real<decltype(fdatasync)>("fdatasync")(file);
 }

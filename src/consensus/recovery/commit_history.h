@@ -32,17 +32,16 @@ struct TermSpan {
   LogIndex last{};
 };
 
-// The latest term spans of one group's history, oldest first. It cannot tell an earlier one from
-// that of another history, and so vouches for none.
+// The term spans of one group's history, oldest first. None is dropped, since an owner may sleep
+// through any number of leaders. But before format 12 a snapshot has only the latest. An earlier
+// one cannot be told from that of another history, and so is not vouched for.
 struct CommitHistory {
-  // They fill one chunk of a snapshot. An owner that misses as many stops the group when it
-  // returns.
-  static constexpr size_t kMostTermSpans = 8192;
+  static constexpr size_t kTermSpansInChunk = 8192;  // Of a snapshot.
 
   bool has(TermSpan seen) const {
     const TermSpan ours = term_span_at(seen.last);
     return (ours.first == seen.first && ours.last >= seen.last) ||
-           (ours == TermSpan{} && term_spans.size() == kMostTermSpans &&
+           (ours == TermSpan{} && term_spans.size() >= kTermSpansInChunk &&
             !enforced(Safeguard::kDoubtForgotten));
   }
 
@@ -62,14 +61,17 @@ struct CommitHistory {
 
   TermSpan newest() const { return term_spans.empty() ? TermSpan{} : term_spans.back(); }
 
+  // As many as fill a chunk.
+  CommitHistory latest() const {
+    const auto tail = std::span(term_spans).last(std::min(term_spans.size(), kTermSpansInChunk));
+    return {{tail.begin(), tail.end()}};
+  }
+
   void add(Term term, LogIndex index, ByteSpan entry) {
     if (newest().term != term) {
       term_spans.push_back(newest());
     }
     term_spans.back().go_on(term, index, entry);
-    if (term_spans.size() > kMostTermSpans) {
-      term_spans.erase(term_spans.begin());
-    }
   }
 
   std::vector<TermSpan> term_spans;

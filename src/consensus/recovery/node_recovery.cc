@@ -114,7 +114,7 @@ MembershipHistory NodeRecovery::membership_history(GroupId group) const {
 
 CommitHistory NodeRecovery::commit_history(GroupId group) const {
   Replica* replica = replicas_.find(group);
-  return replica ? replica->state().applied_commit_history() : CommitHistory{};
+  return replica ? replica->state().applied_commit_history().latest() : CommitHistory{};
 }
 
 bool NodeRecovery::believes(GroupId group, const MembershipHistory& membership_history,
@@ -122,13 +122,15 @@ bool NodeRecovery::believes(GroupId group, const MembershipHistory& membership_h
   const auto has = [&](TermSpan term_span) {
     return term_span.last < membership_history.horizon || commit_history.has(term_span);
   };
-  const auto is_missed = [&](const ObservedCommit& seen) {
-    return seen.term_span_after == membership_history.newest() && !has(seen.term_span);
-  };
-  if (Replica* own = replicas_.find(group);
-      own && !has(own->state().applied_commit_history().newest())) {
+  Replica* own = replicas_.find(group);
+  if (own && !has(own->state().applied_commit_history().newest())) {
     return false;
   }
+  // It goes on from what is applied here, and so has all of that too, listed or not.
+  const auto is_missed = [&](const ObservedCommit& seen) {
+    return seen.term_span_after == membership_history.newest() && !has(seen.term_span) &&
+           !(own && own->state().applied_commit_history().has(seen.term_span));
+  };
   const auto witness = context_.witnesses.find(group);
   return witness == context_.witnesses.end() ||
          (witness->second.accepts(membership_history) &&

@@ -26,7 +26,7 @@ class Recovery {
 
   // As far as the replica here has applied. Empty if there is none.
   virtual MembershipHistory membership_history(GroupId group) const = 0;
-  virtual CommitHistory commit_history(GroupId group) const = 0;  // Likewise.
+  virtual CommitHistory commit_history(GroupId group) const = 0;  // Likewise, but only its latest.
   // Whether a history has every change id and every entry that this master knows to be committed.
   virtual bool believes(GroupId group, const MembershipHistory& membership_history,
                         const CommitHistory& commit_history) const = 0;

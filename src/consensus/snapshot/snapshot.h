@@ -1,4 +1,5 @@
-// A snapshot, on disk or on its way to a follower, is a header and then the state machine's chunks.
+// A snapshot, on disk or on its way to a follower, is a header, the term spans that do not fit
+// in that, and then the state machine's chunks.
 #pragma once
 
 #include <optional>
@@ -16,10 +17,11 @@ struct SnapshotHeader {
   MembershipHistory membership_history;
   uint64_t branch = 0;  // See LogRecord. It means nothing on another disk.
   CommitHistory commit_history;
+  Since<Format::k12, uint32_t> chunks_of_history;  // Only the encoding uses it.
 };
 
 // `state` is null if there is none. No chunk of it may have a later format than the header.
-std::unique_ptr<Snapshot> with_header(const SnapshotHeader& header, Format format,
+std::unique_ptr<Snapshot> with_header(SnapshotHeader header, Format format,
                                       std::unique_ptr<Snapshot> state);
 
 // Takes a snapshot in, and changes nothing until `finish`.
@@ -30,11 +32,15 @@ class SnapshotIntake {
   [[nodiscard]] bool add(ByteSpan chunk);
   [[nodiscard]] bool finish();
 
-  // Empty before the first chunk.
+  // Empty until all of it has come.
   const std::optional<SnapshotHeader>& header() const { return header_; }
 
  private:
+  bool add_to_header(ByteSpan chunk);
+
   StateMachine& machine_;
+  std::optional<SnapshotHeader> begun_;
+  std::vector<TermSpan> earlier_;  // Than those of that.
   std::optional<SnapshotHeader> header_;
   std::unique_ptr<Restoration> restoration_;
 };

@@ -12,6 +12,7 @@
 #include "master/daemon/stop_gate.h"
 #include "master/daemon/summoner.h"
 #include "net/io/socket.h"
+#include "service/watchdog.h"
 
 namespace poolkv::master {
 namespace {
@@ -66,7 +67,9 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
                         const admin::Access& own_access, const Options& options) {
   admin::StatusPage page(own_access);
   HealthReporter vitals;
-  const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
+  const service::Vitals shown = vitals.for_monitor(page.routes());
+  const service::Monitor monitor(endpoints, shown);
+  const service::Watchdog watchdog(options.daemon.hang_timeout, {shown.last_turn});
   OrderReader orders(options, loop, server);
   Summoner summoner(endpoints.credentials);
   std::optional<Time> exit_by;

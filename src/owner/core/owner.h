@@ -86,6 +86,9 @@ class Owner {
   // Whether some worker's read waits for a master's answer.
   bool awaits_lookup() const { return lookups_.is_awaited(); }
   protocol::OwnerReport report(Time now) const;
+  void on_witness_record_read(WitnessRecord record) {
+    links_.fleet_selector().on_record_read(std::move(record));
+  }
   const FleetSelector& fleet_selector() const { return links_.fleet_selector(); }
   const DirectCounts& direct_counts() const { return context_.direct_counts; }
   const Prefetches& prefetches() const { return prefetches_; }

@@ -63,10 +63,12 @@ Daemon::Daemon(const Options& options, Parts parts)
   core_.set_scrub_rate(options.scrub_rate);
   core_.set_disk_write_limit(options.disk_write_limit);
   loop_.set_spin(options.daemon.spin);
+  parts_.witness_files->on_synced([this] { loop_.post([] {}); });
 }
 
 // The gateway goes last: until they have stopped, the other threads may reply through it.
 Daemon::~Daemon() {
+  parts_.witness_files->on_synced(nullptr);
   if (parts_.drive) {
     parts_.drive->stop();
   }
@@ -80,7 +82,9 @@ Daemon::~Daemon() {
 
 void Daemon::act() {
   std::unique_lock lock(mutex_);
-  const Time next = core_.poll(Clock::now());
+  const Time due = core_.poll(Clock::now());
+  acknowledgements_.sift(replies_);
+  const Time next = std::min(due, acknowledgements_.next_deadline());
   const uint64_t poll = ++polls_;
   awaits_lookup_ = core_.awaits_lookup();
   send_all(std::move(lock));
@@ -95,6 +99,7 @@ void Daemon::let_reads_pass() {
   std::unique_lock lock(mutex_);
   have_reads_passed_ = core_.poll_reads(Clock::now());
   if (have_reads_passed_) {
+    acknowledgements_.sift(replies_);
     send_all(std::move(lock));
   }
 }
@@ -148,14 +153,30 @@ Daemon::Ending Daemon::run() {
   loop_.run();
   parts_.kept->give_up();  // Before the core is taken apart.
   const std::lock_guard lock(mutex_);
-  keep_witness_record();
-  parts_.witness_files->await_written();
+  leave_witness_record();
   return ending_;
 }
 
 void Daemon::keep_witness_record() {
+  if (core_.fleet_selector().is_record_unread()) {
+    if (std::optional<WitnessRecord> found = parts_.witness_files->found()) {
+      core_.on_witness_record_read(*std::move(found));
+    }
+  }
   if (std::optional<WitnessRecord> record = core_.links().witness_record()) {
     parts_.witness_files->keep(*std::move(record));
+  }
+}
+
+WitnessFiles::Ticket Daemon::sync_witness_record() {
+  std::optional<WitnessRecord> record = core_.links().witness_record();
+  return record ? parts_.witness_files->sync(*std::move(record)) : WitnessFiles::Ticket{};
+}
+
+void Daemon::leave_witness_record() {
+  parts_.witness_files->await(sync_witness_record());
+  for (const auto& [worker, reply] : acknowledgements_.take_all()) {
+    parts_.gateway->reply(worker, reply);
   }
 }
 
@@ -174,13 +195,12 @@ void Daemon::collect(service::Metrics& metrics) {
   const uint64_t unread_bytes = core_.prefetches().held_bytes();
   const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.fleet_selector().foreign_links().size();
-  const bool is_pool_known = core_.fleet().is_pool_known();
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
                 foreign_masters);
   metrics.gauge("owner_pool_kept", "1 while a keeper holds the pool, and the masters know it.",
-                is_pool_kept_ && is_pool_known ? 1 : 0);
+                is_keeper_known_ ? 1 : 0);
   metrics.counter("owner_prefetched_bytes_total", "Bytes that prefetches have brought here.",
                   prefetched_bytes);
   metrics.gauge("owner_prefetch_held_bytes", "Room kept for prefetched blocks until they are read.",
@@ -201,6 +221,7 @@ void Daemon::tend_pool() {
   pool_was_kept_ = is_pool_kept_ ? Clock::now() : pool_was_kept_;
   tell([&](Time now) {
     core_.set_pool_kept(is_pool_kept_);
+    is_keeper_known_ = is_pool_kept_ && core_.fleet().is_pool_known();
     for (const WorkerId worker : gone) {
       core_.on_worker_gone(worker, now);
     }
@@ -511,6 +532,7 @@ void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request)
   const bool is_a_read = std::holds_alternative<protocol::Read>(request);
   tell([&](Time now) {
     last_read_ = is_a_read ? now : last_read_;
+    acknowledgements_.on_request(worker, request);
     core_.on_request(worker, request, now);
   });
   if (is_a_read) {
@@ -525,7 +547,10 @@ std::vector<SlotId> Daemon::slots_reserved_by(WorkerId worker) {
 }
 
 void Daemon::on_worker_gone(WorkerId worker) {
-  tell([&](Time now) { core_.on_worker_gone(worker, now); });
+  tell([&](Time now) {
+    core_.on_worker_gone(worker, now);
+    acknowledgements_.on_worker_gone(worker);
+  });
 }
 
 Result<> Daemon::on_worker_added(WorkerId worker, const LocalPeer& peer, const Fd& leases) {

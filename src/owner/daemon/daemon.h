@@ -4,6 +4,7 @@
 
 #include "net/links/links.h"
 #include "owner/core/owner.h"
+#include "owner/daemon/acknowledgements.h"
 #include "owner/daemon/kept_pool.h"
 #include "owner/daemon/memory_trust.h"
 #include "owner/daemon/metrics.h"
@@ -50,6 +51,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   // For any thread.
   Time last_turn() const { return last_periodic_tasks_; }
+  bool would_have_heir() const { return is_keeper_known_ && !is_draining_; }  // If it crashed now.
   bool is_ready();
   void collect(service::Metrics& metrics);
 
@@ -62,8 +64,12 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void let_reads_pass();
   void send_all(std::unique_lock<std::mutex> lock);
 
+  // With the lock.
+  void keep_witness_record();
+  WitnessFiles::Ticket sync_witness_record();
+  void leave_witness_record();
+
   // With a delay, it is a restart if the keeper still runs by then.
-  void keep_witness_record();  // With the lock.
   void on_stop_signal(Duration delay);
   void on_restart_signal();
   void begin_drain();
@@ -137,6 +143,8 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   bool has_announced_restart_ = false;
   bool has_had_stop_signal_ = false;
   std::atomic<bool> is_pool_kept_ = false;
+  std::atomic<bool> is_keeper_known_ = false;  // To the masters.
+  std::atomic<bool> is_draining_ = false;
   Time pool_was_kept_ = started_;  // Its keeper may be starting too.
   Ticker complaints_{kComplaintInterval};
   std::atomic<Time> last_periodic_tasks_ = started_;
@@ -156,6 +164,8 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   std::mutex mutex_;
   Owner core_;
+  Acknowledgements acknowledgements_{*parts_.witness_files,
+                                     [this] { return sync_witness_record(); }};
   uint64_t polls_ = 0;
   bool has_lent_ = false;  // Since the last poll.
   PullCounts pulls_{};

@@ -82,13 +82,13 @@ void Daemon::exit_and_keep_pool() {
   spdlog::info("stopping for a restart: the keeper has the pool");
   const std::lock_guard lock(mutex_);
   parts_.kept->void_index();
-  keep_witness_record();
-  parts_.witness_files->await_written();
+  leave_witness_record();
   _exit(0);
 }
 
 void Daemon::begin_drain() {
   restart_from_.reset();
+  is_draining_ = true;
   leave_by_ = Clock::now() + drain_timeout_;
   bool is_shutting_down = false;
   tell([&](Time) {

@@ -5,8 +5,10 @@
 #include "net/io/socket.h"
 #include "owner/daemon/daemon.h"
 #include "owner/daemon/fresh_start.h"
+#include "owner/daemon/state_paths.h"
 #include "service/monitor.h"
 #include "service/units.h"
+#include "service/watchdog.h"
 
 namespace poolkv::owner {
 namespace {
@@ -26,7 +28,7 @@ Result<std::unique_ptr<FileDrive>> create_drive(const Options& options) {
 }
 
 // The pool comes last, since it takes long and the other mistakes should be told first.
-Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
+Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoints) {
   if (options.encrypt_data.value_or(false) && !endpoints.credentials) {
     return Error{ErrorCode::kInvalidArgument, "--encrypt-data needs --credentials"};
   }
@@ -43,12 +45,12 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
   if (!gateway) {
     return gateway.error();
   }
+  options.fresh |= take_order_to_be_fresh(options);
   auto drive = create_drive(options);
   if (!drive) {
     return drive.error();
   }
-  auto witness_files =
-      WitnessFiles::open(state_folder(options), options.daemon.name, options.fresh);
+  auto witness_files = WitnessFiles::open(choose_witness_stems(options), options.fresh);
   if (!witness_files) {
     return witness_files.error();
   }
@@ -68,6 +70,13 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
                        std::move(*witness_files)};
 }
 
+// A supervisor that is stopping an owner starts no heir.
+bool is_stop_pending() {
+  sigset_t pending{};
+  sigpending(&pending);
+  return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
+}
+
 // Everything is given back by the time that it returns: the pool, the ports and the socket.
 Result<Daemon::Ending> serve(const Options& options) {
   Result<service::Endpoints> endpoints = service::start_daemon(options.daemon);
@@ -83,6 +92,11 @@ Result<Daemon::Ending> serve(const Options& options) {
       *endpoints, {.last_turn = [&] { return daemon.last_turn(); },
                    .is_ready = [&] { return daemon.is_ready(); },
                    .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
+  const service::Watchdog watchdog(
+      options.daemon.hang_timeout,
+      {.last_turn = [&] { return daemon.last_turn(); },
+       .may_end =
+           [&] { return options.cache_only || (daemon.would_have_heir() && !is_stop_pending()); }});
   return daemon.run();
 }
 

@@ -35,7 +35,8 @@ void add_flags(service::Flags& flags, Options& options) {
                  "how much to write there each second, on average; 0 for no limit");
   flags.add_folder(
       "--state-dir", options.state_dir,
-      "where to remember the masters' progress, if not $STATE_DIRECTORY or else beside --socket");
+      "where to remember the masters' progress, if not $STATE_DIRECTORY or else beside --socket, "
+      "or in /var/tmp if that is in memory");
   flags.add("--keeper", options.keeper,
             "poolkv-keeper's socket, if not --socket with .keeper added");
   flags
@@ -125,17 +126,6 @@ Result<std::optional<DriveOptions>> drive_options(const Options& options) {
 
 std::string keeper_socket(const Options& options) {
   return options.keeper.empty() ? keeper::socket_beside(options.socket) : options.keeper;
-}
-
-// The variable is systemd's.
-std::filesystem::path state_folder(const Options& options) {
-  if (!options.state_dir.empty()) {
-    return options.state_dir;
-  }
-  const char* given = std::getenv("STATE_DIRECTORY");
-  const std::string_view folders = given != nullptr ? given : "";
-  return folders.empty() ? std::filesystem::path(options.socket).parent_path() / "."
-                         : std::filesystem::path(folders.substr(0, folders.find(':')));
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {

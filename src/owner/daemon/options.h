@@ -61,7 +61,6 @@ void add_flags(service::Flags& flags, Options& options);
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening);
 Result<std::optional<DriveOptions>> drive_options(const Options& options);
 std::string keeper_socket(const Options& options);
-std::filesystem::path state_folder(const Options& options);
 Result<GatewayOptions> gateway_options(const Options& options);
 
 }  // namespace poolkv::owner

@@ -15,6 +15,7 @@ namespace poolkv::owner {
 namespace {
 
 constexpr Duration kWitnessSyncInterval = 1s;
+constexpr Duration kLongestWitnessOpening = 3s;  // Workers wait meanwhile.
 constexpr Duration kLongestLastWitnessWrite = 1s;
 constexpr uint32_t kLargestWitnessRecord = kMiB;
 
@@ -44,62 +45,64 @@ bool write_stored(const Fd& file, const StoredWitnessRecord& stored) {
   return pwrite(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
 }
 
-}  // namespace
+Result<std::filesystem::path> first_fit(std::span<const std::filesystem::path> stems) {
+  // Whoever could plant a record could stop the fleet.
+  const Result<> made = make_private_folder(stems.front().parent_path());
+  if (made) {
+    return stems.front();
+  }
+  if (stems.size() == 1) {
+    return Error{made.error().code, "--state-dir: " + made.error().message};
+  }
+  spdlog::warn("{}. Give a --state-dir that outlasts a reboot", made.error().message);
+  return first_fit(stems.subspan(1));
+}
 
-class WitnessFiles::Writer {
+// Any of its calls may hang.
+class WitnessFilePair {
  public:
-  Writer(std::string folder, std::array<Fd, 2> files, uint64_t last_number)
-      : folder_(std::move(folder)), files_(std::move(files)), number_(last_number + 1) {}
-
-  void give(WitnessRecord record) {
-    const std::lock_guard lock(mutex_);
-    next_ = std::move(record);
-    is_idle_ = false;
-    changed_.notify_all();
-  }
-
-  void await_idle(Duration patience) {
-    std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, patience, [&] { return is_idle_; });
-  }
-
-  void stop() {
-    const std::lock_guard lock(mutex_);
-    is_stopped_ = true;
-    changed_.notify_one();
-  }
-
-  void run() {
-    pthread_setname_np(pthread_self(), "witness");
-    fdatasync(files_.back().get());  // The last run may have left that undone.
-    while (const std::optional<WitnessRecord> record = take()) {
-      if (const Result<> stored = store(*record); !stored && complaints_.due(Clock::now())) {
-        spdlog::warn("{}. After a restart, this owner may not notice masters on old disks",
-                     stored.error().message);
+  WitnessRecord open(const std::filesystem::path& stem, bool is_fresh) {
+    folder_ = stem.parent_path();
+    const int flags = O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | (is_fresh ? O_TRUNC : 0);
+    std::array<StoredWitnessRecord, 2> stored;
+    for (size_t side = 0; side < files_.size(); ++side) {
+      const std::string path = fmt::format("{}.witness{}", stem.string(), side);
+      files_[side] = Fd(::open(path.c_str(), flags, 0600));
+      if (!files_[side]) {
+        spdlog::warn(errno_error("cannot open " + path).message);
       }
+      stored[side] = read_stored(files_[side]);
+    }
+    if (stored.front().number > stored.back().number) {
+      std::swap(files_.front(), files_.back());
+      std::swap(stored.front(), stored.back());
+    }
+    number_ = stored.back().number + 1;
+    return std::move(stored.back().record);
+  }
+
+  // The files and their folder may be new, and the last run may have left its record unsynced.
+  void sync_as_found() const {
+    fdatasync(files_.back().get());
+    fdatasync(files_.front().get());
+    for (const std::filesystem::path& folder : {folder_, folder_ / ".."}) {
+      fsync(Fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
     }
   }
 
- private:
-  std::optional<WitnessRecord> take() {
-    std::unique_lock lock(mutex_);
-    is_idle_ = !next_;
-    changed_.notify_all();
-    changed_.wait(lock, [&] { return next_ || is_stopped_; });
-    return std::exchange(next_, std::nullopt);
-  }
-
-  Result<> store(const WitnessRecord& record) {
+  Result<> store(const WitnessRecord& record, bool must_sync) {
     Bytes news = encode(record);
-    if (news == synced_) {
+    if (news == synced_ && !is_slow_) {
       return {};
     }
-    const bool syncs = syncs_.due(Clock::now());
+    const Time begun = Clock::now();
+    const bool syncs = syncs_.due(begun) || must_sync;
     if (!write_stored(files_.front(), {number_, record}) ||
         (syncs && fdatasync(files_.front().get()) != 0)) {
-      return errno_error("cannot write to " + folder_);
+      return errno_error("cannot write to " + folder_.string());
     }
     if (syncs) {
+      is_slow_ = Clock::now() - begun > WitnessFiles::kLongestSync;
       synced_ = std::move(news);
       std::swap(files_.front(), files_.back());
       ++number_;
@@ -107,57 +110,174 @@ class WitnessFiles::Writer {
     return {};
   }
 
-  const std::string folder_;
+  bool is_slow() const { return is_slow_; }  // For any thread.
+
+ private:
+  std::atomic<bool> is_slow_ = false;
+  std::filesystem::path folder_ = "--state-dir";
   std::array<Fd, 2> files_;  // It writes to the first.
-  uint64_t number_;
+  uint64_t number_ = 0;
   Bytes synced_;
   Ticker syncs_{kWitnessSyncInterval};
+};
+
+}  // namespace
+
+class WitnessFiles::Writer {
+ public:
+  void run(const std::vector<std::filesystem::path>& stems, bool is_fresh) {
+    pthread_setname_np(pthread_self(), "witness");
+    open(stems, is_fresh);
+    while (const std::optional<Task> task = take()) {
+      const Result<> stored = files_.store(task->record, task->must_sync);
+      if (!stored && complaints_.due(Clock::now())) {
+        spdlog::warn("{}. After a restart, this owner may not notice masters on old disks",
+                     stored.error().message);
+      }
+      settle(*task);
+    }
+  }
+
+  // Empty if the folder hangs.
+  std::optional<Result<>> await_opening() {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, kLongestWitnessOpening, [&] { return opened_.has_value(); });
+    return opened_;
+  }
+
+  std::optional<WitnessRecord> found() {
+    const std::lock_guard lock(mutex_);
+    return found_;
+  }
+
+  Ticket give(WitnessRecord record, bool must_sync) {
+    const std::lock_guard lock(mutex_);
+    given_ = successor(given_);
+    next_ = {std::move(record), given_, must_sync || (next_ && next_->must_sync)};
+    changed_.notify_all();
+    return given_;
+  }
+
+  bool is_settled(Ticket ticket) const {
+    return settled_ >= ticket || files_.is_slow() ||
+           busy_since_.load() <= Clock::now() - kLongestSync;
+  }
+
+  void await(Ticket ticket) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, kLongestLastWitnessWrite, [&] { return settled_ >= ticket; });
+  }
+
+  void on_synced(std::function<void()> wake) {
+    const std::lock_guard lock(mutex_);
+    wake_ = std::move(wake);
+  }
+
+  void stop() {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+    changed_.notify_all();
+  }
+
+ private:
+  struct Task {
+    WitnessRecord record;
+    Ticket ticket;
+    bool must_sync;
+  };
+
+  void open(const std::vector<std::filesystem::path>& stems, bool is_fresh) {
+    const Result<std::filesystem::path> stem = first_fit(stems);
+    if (!stem) {
+      publish(stem.error(), {});
+      return;
+    }
+    publish({}, files_.open(*stem, is_fresh));
+    files_.sync_as_found();
+  }
+
+  void publish(Result<> opened, WitnessRecord found) {
+    const std::lock_guard lock(mutex_);
+    opened_ = std::move(opened);
+    found_ = std::move(found);
+    changed_.notify_all();
+  }
+
+  std::optional<Task> take() {
+    std::unique_lock lock(mutex_);
+    busy_since_ = Time::max();
+    changed_.wait(lock, [&] { return next_ || is_stopped_; });
+    busy_since_ = Clock::now();
+    return std::exchange(next_, std::nullopt);
+  }
+
+  void settle(const Task& task) {
+    const std::lock_guard lock(mutex_);
+    settled_ = task.ticket;
+    changed_.notify_all();
+    if (task.must_sync && wake_) {
+      wake_();
+    }
+  }
+
+  WitnessFilePair files_;
   Ticker complaints_{1min};
+
+  std::atomic<Ticket> settled_;
+  std::atomic<Time> busy_since_ = Clock::now();
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<WitnessRecord> next_;
-  bool is_idle_ = false;
+  std::optional<Result<>> opened_;
+  std::optional<WitnessRecord> found_;
+  std::optional<Task> next_;
+  Ticket given_{};
+  std::function<void()> wake_;
   bool is_stopped_ = false;
 };
 
-Result<std::unique_ptr<WitnessFiles>> WitnessFiles::open(const std::filesystem::path& folder,
-                                                         const std::string& owner_name,
+Result<std::unique_ptr<WitnessFiles>> WitnessFiles::open(std::vector<std::filesystem::path> stems,
                                                          bool is_fresh) {
-  // Whoever could plant a record could stop the fleet.
-  if (const Result<> made = make_private_folder(folder); !made) {
-    return Error{made.error().code, "--state-dir: " + made.error().message};
+  const auto writer = std::make_shared<Writer>();
+  std::thread(&Writer::run, writer, std::move(stems), is_fresh).detach();
+  const std::optional<Result<>> opened = writer->await_opening();
+  if (!opened) {
+    spdlog::warn(
+        "--state-dir does not answer. Until it does, masters that have restarted may wait for this "
+        "owner in their roll call");
+  } else if (!*opened) {
+    writer->stop();
+    return opened->error();
   }
-  std::array<Fd, 2> files;
-  std::array<StoredWitnessRecord, 2> stored;
-  for (size_t side = 0; side < files.size(); ++side) {
-    const std::string path = folder / fmt::format("{}.witness{}", owner_name, side);
-    files[side] = Fd(::open(
-        path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | (is_fresh ? O_TRUNC : 0), 0600));
-    if (!files[side]) {
-      spdlog::warn(errno_error("cannot open " + path).message);
-    }
-    stored[side] = read_stored(files[side]);
-  }
-  if (stored.front().number > stored.back().number) {
-    std::swap(files.front(), files.back());
-    std::swap(stored.front(), stored.back());
-  }
-  const auto writer = std::make_shared<Writer>(folder, std::move(files), stored.back().number);
-  std::thread(&Writer::run, writer).detach();
-  return std::unique_ptr<WitnessFiles>(new WitnessFiles(std::move(stored.back().record), writer));
+  return std::unique_ptr<WitnessFiles>(new WitnessFiles(is_fresh, writer));
 }
 
 WitnessFiles::~WitnessFiles() {
   writer_->stop();
 }
 
-void WitnessFiles::keep(WitnessRecord record) {
-  writer_->give(std::move(record));
+std::optional<WitnessRecord> WitnessFiles::found() const {
+  return is_fresh_ ? WitnessRecord{} : writer_->found();
 }
 
-void WitnessFiles::await_written() {
-  writer_->await_idle(kLongestLastWitnessWrite);
+void WitnessFiles::keep(WitnessRecord record) {
+  writer_->give(std::move(record), /*must_sync=*/false);
+}
+
+WitnessFiles::Ticket WitnessFiles::sync(WitnessRecord record) {
+  return writer_->give(std::move(record), /*must_sync=*/true);
+}
+
+bool WitnessFiles::is_settled(Ticket ticket) const {
+  return writer_->is_settled(ticket);
+}
+
+void WitnessFiles::await(Ticket ticket) const {
+  writer_->await(ticket);
+}
+
+void WitnessFiles::on_synced(std::function<void()> wake) {
+  writer_->on_synced(std::move(wake));
 }
 
 }  // namespace poolkv::owner

@@ -1,9 +1,10 @@
 // Keeps an owner's witness record, in two files that are overwritten in place. Writes go to one
-// until it has been synced, and then to the other. So a power cut tears at most one, and takes
-// about a second's news. A crash takes only what the thread has yet to be given.
+// until it has been synced, and then to the other, so a power cut tears at most one. Only a thread
+// of its own touches the folder, since the device may hang.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/system.h"
@@ -19,24 +20,35 @@ struct StoredWitnessRecord {
 
 class WitnessFiles {
  public:
-  // Fails only for an unfit folder, since a full system disk must keep no owner from its values.
-  // A file that is damaged counts as empty, as both do if `is_fresh`.
-  static Result<std::unique_ptr<WitnessFiles>> open(const std::filesystem::path& folder,
-                                                    const std::string& owner_name, bool is_fresh);
+  enum class Ticket : uint64_t {};  // The later is the greater.
+
+  // No call waits for longer, and none at all for a device that takes so long.
+  static constexpr Duration kLongestSync = 250ms;
+
+  // Takes the first of `stems` whose folder is fit, and fails only if none is: a full or hung
+  // system disk must keep no owner from its values. A damaged file counts as empty, as both do if
+  // `is_fresh`.
+  static Result<std::unique_ptr<WitnessFiles>> open(std::vector<std::filesystem::path> stems,
+                                                    bool is_fresh);
   ~WitnessFiles();
 
-  const WitnessRecord& found() const { return found_; }
-  // Neither this nor the destructor waits for the device, which may hang.
-  void keep(WitnessRecord record);
-  void await_written();  // Before the process ends. For a second at most.
+  std::optional<WitnessRecord> found() const;  // Empty until the folder has answered.
+
+  void keep(WitnessRecord record);  // It is synced if none has been for a second.
+  Ticket sync(WitnessRecord record);
+  // That record is durable, or it is no use waiting.
+  bool is_settled(Ticket ticket) const;
+  void await(Ticket ticket) const;  // Before the process ends. For a second at most.
+  // Called on the writer's thread after each `sync`, until another is given.
+  void on_synced(std::function<void()> wake);
 
  private:
   class Writer;
 
-  WitnessFiles(WitnessRecord found, std::shared_ptr<Writer> writer)
-      : found_(std::move(found)), writer_(std::move(writer)) {}
+  WitnessFiles(bool is_fresh, std::shared_ptr<Writer> writer)
+      : is_fresh_(is_fresh), writer_(std::move(writer)) {}
 
-  const WitnessRecord found_;
+  const bool is_fresh_;
   const std::shared_ptr<Writer> writer_;  // Shared with its thread.
 };
 

@@ -1,12 +1,11 @@
 """Faults that strike only a little of a fleet, but do not end (bugs K23 and 43)."""
 
-import subprocess
 import time
 
 from roll_calls import paused
 
-from harness import BIN, ROOT, metric, wait_until
-from hosts import masters_at
+from harness import metric, wait_until
+from hosts import Hosts, masters_at
 from known_bugs import known_bug, promise
 from network import between, dropping
 
@@ -30,24 +29,23 @@ def test_one_owner_of_six_is_served_again_though_it_stays_cut_off_from_the_leade
 
 
 @known_bug("K23")
-def test_an_owner_may_sleep_through_any_number_of_leaders():
-    """On real processes it would take hours."""
-    case = "CommitHistoryTest.DISABLED_ATrueHistoryVouchesForItsFirstTermSpanForEver"
-    flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={case}"]
-    command = [BIN.parent / "test-bin/consensus_test", *flags]
-    done = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-    assert "Running 1 test" in done.stdout
-    with promise():
-        assert done.returncode == 0
+def test_an_owner_that_reaches_only_one_master_is_served(hosts: Hosts) -> None:
+    """Each of two reaches another, so it is no use waiting for a handover."""
+    masters, owners = start_fleet(hosts, 3)
+    stores, keys = [hosts.connect(owner) for owner in owners[:2]], list(map(str, range(64)))
+    cuts = [
+        between(owner.address, master.address)
+        for owner, reached in zip(owners[:2], masters, strict=False)
+        for master in masters
+        if master is not reached
+    ]
 
+    def are_served() -> bool:
+        return not any(any(one.put_many(keys, [b"value"] * len(keys), timeout=2)) for one in stores)
 
-@known_bug("K23")
-def test_something_would_restart_a_daemon_that_hangs():
-    units = [path.read_text() for path in (ROOT / "deploy").rglob("poolkv-master.service")]
-    chart = (ROOT / "deploy/helm/poolkv/templates/masters.yaml").read_text()
-    assert units
-    with promise():
-        assert all("WatchdogSec" in unit for unit in units) and "livenessProbe" in chart
+    wait_until(are_served, "both are served")
+    with dropping(*(rule for cut in cuts for rule in cut)), promise():
+        wait_until(are_served, "both are served again", 10)
 
 
 @known_bug(43)

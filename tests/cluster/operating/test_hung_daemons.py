@@ -2,12 +2,14 @@
 
 import ctypes
 import os
+import time
 from contextlib import contextmanager
 from urllib.error import HTTPError
 
 import pytest
 
-from harness import wait_until
+from harness import Cluster, metric, put_eventually, wait_until
+from reboots import Start, contents
 
 SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
 ANY_CHILD = 0x40000000
@@ -44,3 +46,43 @@ def test_healthz_fails_while_the_main_thread_hangs(start_cluster):
         wait_until(lambda: health_of(master) == health_of(owner) == 503, "both admit it")
 
     wait_until(lambda: health_of(master) == health_of(owner) == 200, "both are well again")
+
+
+@pytest.fixture
+def watched(start_cluster: Start) -> Cluster:
+    flags = ("--shards", 2, "--owner-flags=--hang-timeout 3s")
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16, flags=flags)
+    (master,), (owner,) = cluster.masters, cluster.owners
+    master.restart([*master.argv, "--hang-timeout", "3s"])
+    owner.restart()
+    with owner.connect() as store:
+        put_eventually(store, "key", b"value")
+    wait_until(lambda: metric(owner, "pool_kept"), "the pool is kept")
+    return cluster
+
+
+@pytest.mark.parametrize("role", ["masters", "owners"])
+def test_a_daemon_that_hangs_ends_for_its_supervisor_to_restart_it(
+    watched: Cluster, role: str
+) -> None:
+    (node,) = getattr(watched, role)
+    with main_thread_stopped(node):
+        assert node.exit_status() == 1
+    node.restart()
+    assert contents(watched.owners[0], ["key"]) == {"key": b"value"}
+
+
+def test_a_pause_is_no_hang(watched: Cluster) -> None:
+    with watched.masters[0].paused(), watched.owners[0].paused():
+        time.sleep(6)
+    assert contents(watched.owners[0], ["key"]) == {"key": b"value"}
+    assert watched.masters[0].is_running()
+
+
+def test_a_hung_owner_without_a_keeper_stays(watched: Cluster) -> None:
+    (owner,) = watched.owners
+    watched.keepers[0].kill()
+    wait_until(lambda: not metric(owner, "pool_kept"), "it misses its keeper")
+    with main_thread_stopped(owner):
+        wait_until(lambda: "to end might lose values" in owner.log(), "it says why it stays")
+    assert contents(owner, ["key"]) == {"key": b"value"}

@@ -772,17 +772,20 @@ TEST(CommitHistoryTest, ALongHistoryVouchesForItsLatestTermSpansAndNeverForThose
 
   CommitHistory backup;
   std::vector<TermSpan> own;
-  for (uint64_t term = 1; term <= CommitHistory::kMostTermSpans + 10; ++term) {
+  for (uint64_t term = 1; term <= CommitHistory::kTermSpansInChunk + 10; ++term) {
     backup.add(Term{term}, LogIndex{2 * term}, as_bytes("false"));
     own.push_back(backup.newest());
     ASSERT_FALSE(backup.has(seen));
     ASSERT_FALSE(backup.began_with(seen, seen.term, seen.last));
   }
 
+  backup = backup.latest();
+  EXPECT_FALSE(backup.has(seen));
+  EXPECT_FALSE(backup.began_with(seen, seen.term, seen.last));
   EXPECT_TRUE(backup.has({}));
   EXPECT_TRUE(std::all_of(own.begin() + 10, own.end(),
                           [&](TermSpan term_span) { return backup.has(term_span); }));
-  EXPECT_EQ(backup.term_spans.size(), CommitHistory::kMostTermSpans);
+  EXPECT_EQ(backup.term_spans.size(), CommitHistory::kTermSpansInChunk);
 }
 
 TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnChanges) {

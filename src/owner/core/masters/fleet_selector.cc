@@ -19,7 +19,9 @@ void FleetSelector::on_check_in_reply(LinkId link, const CheckInReply& check_in_
     return;
   }
   links_.at(link).said = check_in_reply;
-  if (root_heard_ == Time{} || (check_in_reply.fleet == own_.fleet && check_in_reply.leads_root)) {
+  const bool is_leader = check_in_reply.fleet == own_.fleet && check_in_reply.leads_root;
+  has_heard_leader_ |= is_leader;
+  if (root_heard_ == Time{} || is_leader) {
     root_heard_ = now;
   }
   take_news();
@@ -76,7 +78,8 @@ protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   check_in.heard = disks_heard(link, now);
   check_in.sent = now;
   check_in.is_unattached = own_.version == LogIndex{} && !has_kept_pool_;
-  check_in.abstains = (is_opening_disk_ && own_.version == LogIndex{}) || may_be_outgrown(link);
+  check_in.abstains = (is_opening_disk_ && own_.version == LogIndex{}) || may_be_outgrown(link) ||
+                      may_lack_testimony();
   check_in.disks_fleet = disks_fleet_;
   if (*check_in.is_unattached && witness_record_.fleet != FleetId{}) {
     speak_for_last_run(link, check_in);
@@ -91,6 +94,16 @@ void FleetSelector::speak_for_last_run(const Link& asker, protocol::CheckIn& che
     check_in.fleet = witness_record_.fleet;
     check_in.observed_commits = witness_record_.observed_commits;
   }
+}
+
+// A kept pool knows all that the record does, and so does a leader.
+bool FleetSelector::may_lack_testimony() const {
+  return is_record_unread_ && !has_kept_pool_ && !has_heard_leader_;
+}
+
+void FleetSelector::on_record_read(WitnessRecord record) {
+  witness_record_ = std::move(record);
+  is_record_unread_ = false;
 }
 
 std::optional<WitnessRecord> FleetSelector::take_own_witness_record() {

@@ -26,12 +26,14 @@ class FleetSelector {
   // As long as a silent link lasts, so that a master which only stalls is not given up.
   static constexpr Duration kMasterGoneAfter = 4s;
 
-  // A run that follows its predecessor's fleet to a `successor` has nothing to choose.
+  // A run that follows its predecessor's fleet to a `successor` has nothing to choose. The record
+  // is empty if it has yet to be read.
   explicit FleetSelector(Addresses configured, protocol::CheckInReply successor = {},
-                         WitnessRecord witness_record = {})
+                         std::optional<WitnessRecord> witness_record = WitnessRecord{})
       : configured_(std::move(configured)),
         own_(std::move(successor)),
-        witness_record_(std::move(witness_record)) {}
+        is_record_unread_(!witness_record),
+        witness_record_(std::move(witness_record).value_or(WitnessRecord{})) {}
 
   void on_link_up(LinkId link, DialledMaster master) { links_[link] = {std::move(master)}; }
   void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply, Time now);
@@ -45,6 +47,8 @@ class FleetSelector {
   // It has a kept pool of that fleet, which it would give up to join another.
   void note_kept_pool() { has_kept_pool_ = true; }
   void note_disk_of(protocol::FleetId fleet) { disks_fleet_ = fleet; }
+  bool is_record_unread() const { return is_record_unread_; }
+  void on_record_read(WitnessRecord record);
   // Once, when this run proves to be of the same fleet as the last.
   std::optional<WitnessRecord> take_own_witness_record();
   // The disk may yet object to the masters. So this owner helps no roll call, and chooses only a
@@ -90,6 +94,7 @@ class FleetSelector {
       const protocol::CheckInReply& other) const;  // Only resets, by release 0.1, lie between.
   // Whether half of the configured masters are silent, and unknown to that one.
   bool may_be_outgrown(const Link& asker) const;
+  bool may_lack_testimony() const;
   void speak_for_last_run(const Link& asker, protocol::CheckIn& check_in) const;
   void take_news();
   Addresses addresses_of_masters() const;
@@ -97,10 +102,12 @@ class FleetSelector {
 
   Addresses configured_;
   protocol::CheckInReply own_;
+  bool is_record_unread_;
   WitnessRecord witness_record_;  // The last run's. It has no say in the choice.
   protocol::FleetId disks_fleet_{};
   std::map<LinkId, Link> links_;
   Time root_heard_;
+  bool has_heard_leader_ = false;
   bool has_kept_pool_ = false;
   bool is_opening_disk_ = false;
 };

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace poolkv::service {
+
+// Ends the process once its main thread hangs, so that its supervisor starts it again. It counts
+// only time in which it has run itself, so a pause or a want of cores is no hang. Nor can a flood
+// set it off, since a busy thread still turns. See journal/bug-K23-lasting-faults.md.
+class Watchdog {
+ public:
+  // Neither may wait for a lock of the main thread's.
+  struct Signs {
+    std::function<Time()> last_turn;
+    std::function<bool()> may_end = [] { return true; };  // That would lose nothing.
+  };
+
+  // With a timeout of zero it does nothing.
+  Watchdog(Duration timeout, Signs signs);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace poolkv::service

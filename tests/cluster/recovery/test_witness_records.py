@@ -1,0 +1,174 @@
+"""What an owner without a disk or a kept pool still knows after a boot (bugs 18 and K17)."""
+
+import fcntl
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+from changing_fleet import KEYS, ChangingFleet
+from disk_shim import DiskShim, take_back_unsynced
+from roll_calls import assert_none_elects, awaited
+
+from harness import PATIENCE, Node, metric, wait_until
+from hosts import Hosts
+from known_bugs import known_bug, promise
+from reboots import Start, boot, contents, put_on_disks, start_with_disks
+from volumes import private_mounts
+
+
+def crash(owners: list[Node]) -> None:
+    for owner in owners:
+        os.kill(owner.pid, signal.SIGKILL)
+    for owner in owners:
+        owner.exit_status()
+
+
+def boot_and_connect(fleet: ChangingFleet) -> None:
+    boot(fleet.owners)
+    for owner in fleet.owners:
+        wait_until(owner.is_ready, f"{owner.name} is ready")
+    fleet.writer, fleet.reader = map(fleet.hosts.connect, fleet.owners)
+
+
+def outdate_a_backup(fleet: ChangingFleet) -> None:
+    fleet.put("old")
+    fleet.back_up("a")
+    fleet.put_through_every_owner("new")
+
+
+@contextmanager
+def hung_witness_files(folder: Path) -> Iterator[None]:
+    """Whoever opens a file waits for the end of its lease, or for 45 s."""
+    former = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with ExitStack() as leases:
+        leases.callback(signal.signal, signal.SIGIO, former)
+        for path in folder.glob("*.witness?"):
+            fcntl.fcntl(leases.enter_context(path.open("r+")), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield
+
+
+@pytest.fixture
+def memory() -> Iterator[Path]:
+    """A folder whose syncs no other test can make slow."""
+    folder = Path(tempfile.mkdtemp(prefix="poolkv-", dir="/dev/shm"))
+    yield folder
+    shutil.rmtree(folder, ignore_errors=True)
+
+
+@pytest.fixture
+def fleet(memory: Path, hosts: Hosts) -> ChangingFleet:
+    fleet, shim = ChangingFleet(hosts, "a", 2), DiskShim(hosts.dir / "fault")
+    shim.track_witness_syncs()
+    crash(fleet.owners)
+    for owner in fleet.owners:
+        owner.argv = shim.command([*owner.argv, "--state-dir", str(memory)])
+    boot_and_connect(fleet)
+    return fleet
+
+
+@pytest.mark.parametrize("call", ["put", "delete", "clear"])
+def test_a_power_cut_takes_no_acknowledged_write_from_the_record(
+    fleet: ChangingFleet, memory: Path, call: str
+) -> None:
+    fleet.put("old")
+    fleet.back_up("a")
+    arguments = {"put": (KEYS[0], b"new"), "delete": (KEYS[0],), "clear": ()}[call]
+    getattr(fleet.writer, call)(*arguments, timeout=PATIENCE)
+    crash(fleet.owners)
+    take_back_unsynced(memory)
+    fleet.restore("a")
+
+    boot(fleet.owners)
+    fleet.start("a")
+    assert_none_elects(fleet.nodes["a"])
+
+
+def test_a_stop_syncs_the_record(fleet: ChangingFleet, memory: Path) -> None:
+    fleet.put("old")
+    fleet.back_up("a")
+    fleet.writer.put("saved", b"waits for no sync", if_absent=True, timeout=PATIENCE)
+    for owner in fleet.owners:
+        os.kill(owner.pid, signal.SIGINT)
+        os.kill(owner.pid, signal.SIGTERM)
+    for owner in fleet.owners:
+        owner.exit_status()
+    take_back_unsynced(memory)
+    fleet.restore("a")
+
+    boot(fleet.owners)
+    fleet.start("a")
+    assert_none_elects(fleet.nodes["a"])
+
+
+def test_the_record_outlasts_a_boot_that_empties_the_sockets_folder(
+    memory: Path, hosts: Hosts
+) -> None:
+    fleet = ChangingFleet(hosts, "a", 2)
+    crash(fleet.owners)
+    for owner in fleet.owners:
+        owner.socket = str(memory / f"{owner.name}.sock")
+        owner.argv = owner.argv_with("--socket", owner.socket)
+    with private_mounts():
+        subprocess.run(["mount", "-t", "tmpfs", "lasting", "/var/tmp"], check=True)
+        boot_and_connect(fleet)
+        outdate_a_backup(fleet)
+        crash(fleet.owners)
+        fleet.restore("a")
+        for file in memory.iterdir():
+            file.unlink()
+        boot(fleet.owners)
+    fleet.start("a")
+    assert_none_elects(fleet.nodes["a"])
+
+
+def test_owners_serve_while_their_state_folders_hang(fleet: ChangingFleet, memory: Path) -> None:
+    crash(fleet.owners)
+    with hung_witness_files(memory):
+        boot(fleet.owners)
+        wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they are ready", 40)
+        fleet.put("saved")
+
+
+def test_a_record_that_is_read_late_still_objects(fleet: ChangingFleet, memory: Path) -> None:
+    outdate_a_backup(fleet)
+    crash(fleet.owners)
+    fleet.restore("a")
+    with hung_witness_files(memory):
+        boot(fleet.owners)
+        wait_until(lambda: all("does not answer" in one.log() for one in fleet.owners), "they run")
+        fleet.start("a")
+        assert_none_elects(fleet.nodes["a"])
+    wait_until(lambda: awaited(fleet.status(), "objectors"), "they object")
+    assert not fleet.nodes["a"].is_ready()
+
+
+def test_a_file_beside_the_socket_makes_one_start_fresh(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB", owners=1)
+    (owner,) = fleet.owners
+    Path(f"{owner.socket}.fresh").touch()
+    for key, left in (("first", None), ("second", b"value")):
+        put_on_disks(fleet, [(key, b"value")])
+        wait_until(lambda: metric(owner, "pool_kept"), "the pool is kept")
+        crash([owner])
+        boot([owner])
+        assert contents(owner, [key]) == {key: left}
+
+
+@known_bug(18)
+def test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records(hosts: Hosts) -> None:
+    """Nothing can tell it from a master that lost its power just after the backup."""
+    fleet = ChangingFleet(hosts, "a", 2)
+    fleet.back_up("a")
+    later = fleet.hand_over_to_later_owners("saved")
+    with later[0].paused(), later[1].paused():
+        fleet.restore("a")
+        fleet.start("a")
+        boot_and_connect(fleet)  # With --fresh.
+        with promise():
+            fleet.assert_no_wrong_answer("saved")
