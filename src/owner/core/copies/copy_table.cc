@@ -17,7 +17,7 @@ namespace {
 // pool of another layout, so a release must go on reading that of the one before.
 constexpr uint64_t kTableLayout = 1;
 
-constexpr size_t kLargestCell = 96;
+constexpr size_t kLargestCell = 88;
 
 // A process that is killed has made exactly the stores before some instruction, so only the
 // compiler could change their order.
@@ -64,6 +64,7 @@ struct CopyTable::Journal {
 struct CopyTable::Header {
   uint64_t layout;  // Comes first in every layout.
   Journal journal;
+  uint64_t has_disk_kept_up;
   Cell<Shape> shape;
   std::array<Cell<ObservedCommit>, protocol::kMaxShards + 1> observed_commits;
 };
@@ -80,6 +81,7 @@ struct CopyTable::Line {
 
 uint64_t CopyTable::bytes_for(uint32_t slots) {
   static_assert(sizeof(Line) == 96 && sizeof(ObservedCommit) == 72, "see kTableLayout");
+  static_assert(offsetof(Header, shape) == 120, "see kTableLayout");
   return sizeof(Header) + uint64_t{slots} * sizeof(Line);
 }
 
@@ -105,7 +107,14 @@ Result<CopyTable> CopyTable::open(MutableByteSpan memory) {
   if (!checked) {
     return checked.error();
   }
+  table.had_disk_kept_up_ = std::exchange(table.header().has_disk_kept_up, 0) == 1;
   return table;
+}
+
+void CopyTable::set_disk_has_kept_up(bool has_kept_up) {
+  if (keeps()) {
+    header().has_disk_kept_up = has_kept_up ? 1 : 0;
+  }
 }
 
 CopyTable::Header& CopyTable::header() const {

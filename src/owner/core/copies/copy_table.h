@@ -85,6 +85,11 @@ class CopyTable {
   // A hint, which nothing checks. It lasts as long as the slot has a row.
   void set_age(SlotId slot, const Age& age);
 
+  // Another hint: see DiskCatchUp. The first tells of the predecessor, and is false if that never
+  // said.
+  bool had_disk_kept_up() const { return had_disk_kept_up_; }
+  void set_disk_has_kept_up(bool has_kept_up);
+
   protocol::FleetId fleet() const { return shape_.fleet; }  // Zero until an owner has said.
   void set_fleet(protocol::FleetId fleet);
   std::vector<ObservedCommit> observed_commits() const;  // By group.
@@ -118,6 +123,7 @@ class CopyTable {
   MutableByteSpan memory_;
   Shape shape_;
   std::vector<Entry> found_;
+  bool had_disk_kept_up_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -60,8 +60,9 @@ void Evictor::ask_shard(Copy& victim, DiskTrouble disk) {
   unhurried_[value.id] = shard;
   const bool is_cold = protocol::is_cold(context_.now - policy.last_used(victim.slot));
   // What a working disk has skipped, those of the other holders have too: see DiskAdmission.
-  const bool spares_others =
-      policy.last_used(victim.slot) <= disk.missed_until && enforced(Safeguard::kSpareSoundCopies);
+  const bool spares_others = policy.last_used(victim.slot) <= disk.missed_until &&
+                             !(victim.is_inherited && disk.has_missed_none_inherited) &&
+                             enforced(Safeguard::kSpareSoundCopies);
   const bool hands_back =
       disk.is_unread && victim.is_inherited && enforced(Safeguard::kHandBackCopies);
   if (hands_back) {

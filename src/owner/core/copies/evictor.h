@@ -13,7 +13,8 @@ class Evictor {
  public:
   // Why a victim that is not on this owner's disk may yet deserve to live on.
   struct DiskTrouble {
-    Time missed_until;       // See DiskCatchUp.
+    Time missed_until;  // For these two, see DiskCatchUp.
+    bool has_missed_none_inherited = false;
     bool is_unread = false;  // So an inherited copy may be on it after all.
   };
 

@@ -8,6 +8,7 @@ void DiskCatchUp::poll(bool is_reclaiming) {
   if (!open_by_) {
     open_by_ = context_.now + kDiskTimeout;
     has_kept_pool_ = is_reclaiming && enforced(Safeguard::kFillNewDisk);
+    has_missed_none_inherited_ = context_.table.had_disk_kept_up();
   }
   if (operations_.takes_work() && !std::exchange(has_worked_, true)) {
     is_new_ = (has_kept_pool_ || missed_until_ != made_up_for_) &&
@@ -15,6 +16,11 @@ void DiskCatchUp::poll(bool is_reclaiming) {
   }
   const bool misses_more = is_out_of_order() || (is_new_ && slots_left_ == 0);
   missed_until_ = misses_more ? context_.now : std::max(missed_until_, operations_.last_mishap());
+  if (operations_.state() != protocol::DiskState::kOpening &&
+      (misses_more || operations_.last_mishap() != Time::min())) {
+    has_missed_none_inherited_ = false;
+  }
+  context_.table.set_disk_has_kept_up(missed_until_ == made_up_for_);
   // A lap would pass over the kept copies that have yet to be claimed.
   if (missed_until_ == made_up_for_ || !operations_.takes_work() || is_reclaiming) {
     return;

@@ -52,7 +52,7 @@ class DiskTier {
 
   // Whether it is open and not stalled. One bad copy does not make a disk useless.
   bool is_working() const { return operations_.takes_work(); }
-  Time missed_until() const { return catch_up_.missed_until(); }
+  const DiskCatchUp& catch_up() const { return catch_up_; }
   const DiskOperations& operations() const { return operations_; }
   // Whether a sync that succeeded now would leave every copy durable.
   bool is_durable() const { return operations_.unsynced().are_trusted(); }

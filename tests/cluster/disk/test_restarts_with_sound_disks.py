@@ -1,0 +1,21 @@
+"""An heir with a sound disk evicts as its predecessor did (bug 707)."""
+
+from harness import KIB, MIB, put_eventually
+from reboots import Start, start_with_disks
+
+
+def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "256MiB", flags="--disk-write-limit 16KiB")
+    owner, store = fleet.owners[0], fleet.connect(0)
+    with fleet.following_events() as events:
+        for lap in range(3):
+            for batch in range(32):
+                keys = [f"{lap} {batch} {number}" for number in range(256)]
+                store.put_many(keys, [bytes(4 * KIB)] * len(keys))
+            owner.stop_for_restart()
+            owner.restart()
+            for number in range(8):
+                put_eventually(store, f"{lap} {number}", bytes(2 * MIB))
+            fleet.tool("wait", owner.name)
+        kinds = [event["event"] for event in events()]
+    assert set(kinds) - {"fence"} == {"eviction"}
