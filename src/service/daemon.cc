@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/names.h"
+#include "net/io/from_kernel.h"
 #include "net/io/socket.h"
 #include "service/config_file.h"
 #include "service/log_sink.h"
@@ -214,7 +215,7 @@ StopSignals::StopSignals(net::EventLoop& loop, net::EventLoop::Task task,
     : loop_(loop) {
   const sigset_t signals = block_stop_signals(numbers);
   fd_ = Fd(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
-  POOLKV_CHECK(fd_);
+  net::from_kernel(fd_.get(), "cannot watch for signals");
   loop_.watch(fd_.get(), EPOLLIN, [this, task = std::move(task)](uint32_t) {
     signalfd_siginfo info{};
     if (read(fd_.get(), &info, sizeof info) > 0) {

@@ -1,13 +1,12 @@
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <unistd.h>
 
 #include "admin/status_page.h"
 #include "base/scheduling.h"
 #include "consensus/storage/file_disk.h"
 #include "master/daemon/format.h"
+#include "master/daemon/go_runtime.h"
 #include "master/daemon/health_reporter.h"
-#include "master/daemon/huge_pages.h"
 #include "master/daemon/order_reader.h"
 #include "master/daemon/stop_gate.h"
 #include "master/daemon/summoner.h"
@@ -18,20 +17,6 @@ namespace poolkv::master {
 namespace {
 
 constexpr Duration kHandoverDeadline = 2s;
-
-// Go's runtime starts its threads before main, and they inherit what is set here.
-[[gnu::constructor(101)]] void prepare_for_go() {
-  reserve_standard_streams();
-  // A stop signal that went to one of them would end the process on the spot.
-  service::block_stop_signals();
-  // Every call into Go wakes its monitor, which then polls every 20 µs: see journal/cpu.md.
-  prctl(PR_SET_TIMERSLACK, Duration(20ms).count());
-}
-
-void finish_starting_go() {
-  consensus::tune_go_for_one_node();
-  prctl(PR_SET_TIMERSLACK, 0);  // The default again, for this thread and those that it starts.
-}
 
 // A failing disk fails again at every retry.
 void log_disk_trouble(const Error& error) {
@@ -136,7 +121,6 @@ Result<> run(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace poolkv;
-  master::restart_with_huge_pages(argv);
   service::Flags flags("poolkv-master",
                        "Keeps the members of a poolkv fleet and where each value is.");
   master::Options options;

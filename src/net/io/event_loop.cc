@@ -11,11 +11,6 @@
 namespace poolkv::net {
 namespace {
 
-void control(int epoll, int operation, int fd, uint32_t events) {
-  epoll_event event{.events = events, .data = {.fd = fd}};
-  from_kernel(epoll_ctl(epoll, operation, fd, &event), "cannot watch a descriptor");
-}
-
 int milliseconds_until(Time deadline) {
   if (deadline == Time::max()) {
     return -1;
@@ -27,22 +22,23 @@ int milliseconds_until(Time deadline) {
 }  // namespace
 
 EventLoop::EventLoop()
-    : epoll_(from_kernel(epoll_create1(EPOLL_CLOEXEC), "cannot make an event loop")),
-      wake_(from_kernel(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an event loop")) {
+    : wake_(from_kernel(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an event loop")) {
   watch(wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
 }
 
 void EventLoop::watch(int fd, uint32_t epoll_events, Handler handler) {
   handlers_[fd] = std::make_shared<Handler>(std::move(handler));
-  control(epoll_.get(), EPOLL_CTL_ADD, fd, epoll_events);
+  epoll_.add(fd, epoll_events);
 }
 
 void EventLoop::rewatch(int fd, uint32_t epoll_events) {
-  control(epoll_.get(), EPOLL_CTL_MOD, fd, epoll_events);
+  if (!epoll_.change(fd, epoll_events)) {
+    eventfd_write(wake_.get(), 1);
+  }
 }
 
 void EventLoop::unwatch(int fd) {
-  control(epoll_.get(), EPOLL_CTL_DEL, fd, 0);
+  epoll_.remove(fd);
   handlers_.erase(fd);
 }
 
@@ -67,20 +63,16 @@ void EventLoop::run() {
 
 void EventLoop::run_once(Time deadline) {
   Events events;
-  int count = 0;
-  const auto has_some = [&] { return (count = take_events(events, 0)) > 0; };
+  size_t count = 0;
+  const auto has_some = [&] { return (count = epoll_.wait(events, 0)) > 0; };
   if (!poll_budget_.poll(has_some, std::min(poll_until_, deadline)) &&
       !spin_until(has_some, std::min(spin_, deadline - Clock::now()))) {
-    count = take_events(events, milliseconds_until(deadline));
+    count = epoll_.wait(events, milliseconds_until(deadline));
   }
-  run_handlers(std::span(events).first(std::max(count, 0)));
+  run_handlers(std::span(events).first(count));
   if (after_round_) {
     after_round_();
   }
-}
-
-int EventLoop::take_events(Events& events, int timeout_ms) {
-  return epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), timeout_ms);
 }
 
 void EventLoop::run_handlers(std::span<const epoll_event> events) {

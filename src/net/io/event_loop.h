@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <array>
 #include <atomic>
 #include <functional>
@@ -14,6 +12,7 @@
 #include "base/clock.h"
 #include "base/poll_budget.h"
 #include "base/system.h"
+#include "net/io/epoll.h"
 
 namespace poolkv::net {
 
@@ -56,11 +55,10 @@ class EventLoop {
   // what could have ridden with their answers.
   using Events = std::array<epoll_event, 1024>;
 
-  int take_events(Events& events, int timeout_ms);
   void run_handlers(std::span<const epoll_event> events);
   void run_posted();
 
-  Fd epoll_;
+  Epoll epoll_;
   Fd wake_;
   std::unordered_map<int, std::shared_ptr<Handler>> handlers_;
   Task after_round_;

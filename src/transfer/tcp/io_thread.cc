@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "base/check.h"
 #include "base/thread.h"
+#include "net/io/from_kernel.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -23,10 +23,9 @@ void block_broken_pipes() {
 IoThread::IoThread(const char* name, SchedulingOptions scheduling)
     : name_(name),
       scheduling_(scheduling),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  POOLKV_CHECK(epoll_ && doorbell_);
-  arm(doorbell_.get(), EPOLL_CTL_ADD, EPOLLIN | EPOLLET);
+      doorbell_(net::from_kernel(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
+                                 "cannot make a transfer thread")) {
+  epoll_.add(doorbell_.get(), EPOLLIN | EPOLLET);
 }
 
 IoThread::~IoThread() {
@@ -38,11 +37,14 @@ void IoThread::watch(int socket, uint32_t events, std::shared_ptr<Task> task) {
   start_locked();
   const bool is_new = watched_.try_emplace(socket, std::move(task)).second;
   lock.unlock();
-  arm(socket, is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, EPOLLONESHOT | events);
+  events |= EPOLLONESHOT;
+  if (!(is_new ? epoll_.add(socket, events) : epoll_.change(socket, events))) {
+    eventfd_write(doorbell_.get(), 1);
+  }
 }
 
 void IoThread::forget(int socket) {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket, nullptr);
+  epoll_.remove(socket);
   const std::lock_guard lock(mutex_);
   watched_.erase(socket);
 }
@@ -96,7 +98,7 @@ void IoThread::work() {
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};
     const auto take_event = [&](int timeout_ms) {
-      return epoll_wait(epoll_.get(), &event, 1, timeout_ms) == 1;
+      return epoll_.wait({&event, 1}, timeout_ms) == 1;
     };
     const auto has_event = [&] { return take_event(0); };
     if (busy_links == 0) {
@@ -120,11 +122,6 @@ void IoThread::work() {
       task->run();
     }
   }
-}
-
-void IoThread::arm(int fd, int operation, uint32_t events) {
-  epoll_event event{.events = events, .data = {.fd = fd}};
-  POOLKV_CHECK(epoll_ctl(epoll_.get(), operation, fd, &event) == 0);
 }
 
 }  // namespace poolkv::transfer

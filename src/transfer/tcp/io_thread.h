@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <sys/epoll.h>
 
 #include <atomic>
 #include <memory>
@@ -13,6 +12,7 @@
 
 #include "base/poll_budget.h"
 #include "base/system.h"
+#include "net/io/epoll.h"
 
 namespace poolkv::transfer {
 
@@ -59,11 +59,10 @@ class IoThread {
  private:
   void start_locked();
   void work();
-  void arm(int fd, int operation, uint32_t events);
 
   const char* const name_;
   const SchedulingOptions scheduling_;
-  const Fd epoll_;
+  net::Epoll epoll_;
   const Fd doorbell_;
   std::atomic<Time> poll_until_{};
   PollBudget poll_budget_;

@@ -1,4 +1,4 @@
-"""Daemons that can start no thread, or whose log nobody reads."""
+"""Daemons that can start no thread or watch no socket, or whose log nobody reads."""
 
 import http.client
 import os
@@ -68,6 +68,44 @@ def test_a_daemon_that_lacks_threads_at_its_start_says_so(as_user, tmp_path):
     command = [*as_user[1], "prlimit", "--nproc=1", BIN / "poolkv-keeper", f"--socket={tmp_path}/s"]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
     assert (done.returncode, "raise the limit on tasks" in done.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("tasks", [1, 2, 4, 6, 9])
+def test_so_does_a_master_whichever_thread_it_lacks(start_cluster, as_user, tasks):
+    user, prefix = as_user
+    flags = ("--no-keepers", "--no-tls", "--shards=4")
+    cluster = start_cluster(masters=1, owners=1, replicas=1, flags=flags)
+    (master,) = cluster.masters
+    master.kill()
+    for path in (cluster.dir, *cluster.dir.rglob("*")):
+        shutil.chown(path, user)
+    command = [*prefix, "prlimit", f"--nproc={tasks}", *master.argv]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert (done.returncode, "raise the limit on tasks" in done.stderr) == (1, True), done.stderr
+
+
+def test_running_daemons_serve_though_epoll_takes_no_more(start_cluster):
+    cluster = start_cluster(masters=1, owners=2, flags=("--no-keepers", "--shards=4"))
+    (master,), (owner, newcomer) = cluster.masters, cluster.owners
+    full, value = cluster.dir / "full", payload("value", 4 * MIB)
+    shim = [f"LD_PRELOAD={BIN.parent}/test-bin/epoll-shim.so", f"POOLKV_EPOLL_FULL={full}"]
+    for node in (master, owner):
+        node.restart(["env", *shim, "ASAN_OPTIONS=verify_asan_link_order=0", *node.argv])
+    wait_until(owner.is_ready, "it serves")
+
+    full.touch()
+    newcomer.restart()
+    wait_until(lambda: newcomer.is_ready() and owner.is_ready(), "both serve")
+    stores = cluster.connect_to_all()
+    for writer, store in enumerate(stores):
+        put_eventually(store, f"from {writer}", value)
+        assert read(stores[1 - writer], f"from {writer}") == value
+    for node in (master, owner):
+        wait_until(lambda node=node: "max_user_watches" in node.log(), "it says what to do")
+
+    full.unlink()
+    put_eventually(stores[0], "later", value)
+    assert read(stores[1], "later") == value
 
 
 def full_pipe() -> tuple[int, int]:
