@@ -37,6 +37,8 @@ class ControlCommand final : public Command {
               "plain keys");
     flags.add("--through-pool", &through_pool_,
               "The part of the restores that ask for grants, as for views and hot values");
+    flags.add("--small-blocks", &small_blocks_,
+              "Commit the blocks of a save together, not in turn");
     flags.add("--plain-keys", &plain_keys_, "Use the blocks' names as keys, and not `chain_keys`");
     flags.add("--one-tag", &one_tag_,
               "The part of the keys that have one tag, as after a prompt that all share");
@@ -147,6 +149,7 @@ class ControlCommand final : public Command {
           .loads = loads_,
           .mix =
               RequestMix({mean_chains_, share_, through_pool_, plain_keys_, one_tag_}, part(keys_)),
+          .small_blocks = small_blocks_,
           .restarting = part(restarting_),
           .keep_pools = keep_pools_,
           .lost = part(lost_),
@@ -386,6 +389,9 @@ class ControlCommand final : public Command {
   std::vector<double> mean_chains_{24, 155};  // Those of traces of chat, and of coding agents.
   double share_ = 1;
   double through_pool_ = 0.1;
+  // Spares the masters some frames. Off, since blocks of 1 MiB arrive in turn. Turn it on to
+  // compare with real owners that save small ones. See journal/flaky-tests.md.
+  bool small_blocks_ = false;
   // Gains nothing. Off, since a chain then asks every master. Turn it on to measure programs that
   // do not call `chain_keys`. See journal/tags.md.
   bool plain_keys_ = false;

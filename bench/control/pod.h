@@ -17,6 +17,7 @@ class Pod {
     uint64_t keys = 0;
     std::vector<double> loads;  // Times the user's rate for each host.
     RequestMix mix;
+    bool small_blocks = false;
     // When the fault phase begins:
     size_t restarting = 0;
     bool keep_pools = false;  // Those that restart.
@@ -61,6 +62,7 @@ class Pod {
   void make_due_requests(Time now);
   void make_request(Time due);
   void begin_next_round(std::unique_ptr<Request> request, Time now);
+  void commit_block(SyntheticOwner& owner, Save& save, Time now);
   void commit_due_blocks(Time now);
   void make_some_of_burst(Time now);
   void put(SyntheticOwner& writer, uint64_t key, Run& run, Time due, bool is_burst = false);

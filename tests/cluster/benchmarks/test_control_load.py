@@ -105,7 +105,7 @@ def test_a_request_costs_what_a_real_owners_does(
 
     # Its chains are drawn at random, and the means of a shorter run stray by a tenth.
     load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 20]
-    load += ["--plain-keys"] + ["--through-pool", 1] * takes_views
+    load += ["--plain-keys", "--small-blocks"] + ["--through-pool", 1] * takes_views
     synthetic = control(tmp_path, *load)["step_1"]["per_request"]
     kinds = ["probe", "read", "put", "eviction", "call_frames"]
     real = {kind: sent[kind] / REQUESTS for kind in kinds}
