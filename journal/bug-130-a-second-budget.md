@@ -2,15 +2,20 @@
 
 **Found by** a reading of [the list of promises](../tests/promises.md) against the code.
 
-**Partly fixed.** No answer is wrong, and no value is lost. It is the price of letting [copies go on with a full budget](bug-copies-with-a-full-budget.md), and breaks promise C3.
+**How it showed.** A client had a third of the pool in views, and [copied other values out](bug-copies-with-a-full-budget.md). For the length of that copy it held up to a
+third more. If it was paused just then, other workers' puts were refused. That broke promise C3.
 
-**How it shows.** A client has a third of the pool in views, and copies other values out. For the length of that copy it holds up to a third more. If it is paused
-just then, other workers' puts are refused for want of room that they would otherwise have.
+**Cause.** It leased what it copied.
 
-**What is fixed.** Such a call now borrows only the room of its largest buffer and a 32nd of the budget, for all of the client's threads together. With blocks of 2 MiB in a pool of
-some GiB, that is a hundredth of the pool. Copies beside a full budget take more rounds.
+**Tried first.** To borrow only the room of its largest buffer, and a 32nd of the budget. But one value may be as large as the budget, and this caused [bug 691](bug-691-a-short-buffer-beside-full-views.md).
 
-**What stays.** It must lease what it copies, and one value may be as large as the budget. A copy without a lease, checked afterwards, would do for a local hit. But only a
-lease keeps a fetched value in the pool until its reader wakes.
+**Fix.** Such a call takes no lease. It finds the value in the index, copies it, and then sees whether the entry and the serving lease have held. An owner unpublishes a copy
+before it reuses its room, and an heir outwaits the lease. For another host's value, the owner fetches and publishes it, and answers without a lease. If the pool needs that
+room before the reader wakes, the reader asks again.
 
-**The test.** `test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool` passes with 30 values, and is expected to fail with one that is as large as those.
+**What stays.** A value that the index cannot show is still leased beyond the budget, about one at a time: in a failover, or under an owner of 0.2.
+
+**Tests.** `test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool` stopped its copier at random, 40 or 1,000 times. Now a page of the buffer traps the copy in its midst.
+Also `test_copies_beside_full_views_bring_other_hosts_values`, `Copies.WithoutALeaseCountOnlyIfTheValueHasStayed` and `BorrowedBudgets.*`.
+
+**Cost.** In a pool that is short of room such a value may be fetched again. The metrics count it as a local hit.

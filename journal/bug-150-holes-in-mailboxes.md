@@ -14,4 +14,7 @@ of memory for workers waits up to 0.1 s for it.
 **Open for one that stays.** The owner waits whenever it touches a file during a punch, and a worker can make one punch last by giving up its core. `F_SEAL_FUTURE_WRITE` forbids
 holes, but also the worker's own mapping, which the frozen handshake makes unannounced. It would forbid the owner's freeing too, which is bug 53.
 
+Nor would other threads cure it. Before the core frees any room it must read every worker's lease table, after it has unpublished the copy, so frees would wait all the same. And
+a worker can punch the pool's own segments, which cannot be sealed, since each put maps them writable anew. Any cure needs a new layout, and so the end of older clients.
+
 **The test.** `test_a_worker_that_punches_holes_does_not_block_its_owner`. Its case `leases` is expected to fail.

@@ -105,4 +105,24 @@ Two gaps were left at first, and the test now has a case for each:
 - **An heir forgot how a kept copy was written.** A row's padding may hold anything, and a new layout would cost the pool at a rollback. So its `filler` says it: a
   copied value has a mark there, and zero means any device. Values kept from 0.2 have zero, so their views are verified for as long as they stay.
 - **Clients of 0.2 trusted every view.** They read one flag, which now stays false; newer ones read another. So they verify all views, at the cost in the table above.
-  Clients of 0.1 verify no view, with any owner.
+
+## Clients that cannot verify
+
+A client of 0.1 verifies no view, and takes its hits from the index without a word to its owner.
+
+| Option | |
+|---|---|
+| An empty index for such a client | The index is handed over before the client names its format. |
+| The annex's `hits_suspended` | 0.1 has no annex. |
+| No serving lease where older clients look | They would report a restore that is merely late as a failure. |
+| **Epochs of their own, which do not agree** | A hit needs the entry's epoch to equal the lease's. Newer clients read both from what was padding. |
+
+**Fix.** The older epochs agree only where a new client would trust a view: the owner trusts its memory, and the value was not written in place. For the rest an older
+client asks its owner, which reads the copy before it leases it. When trust ends, their hits do at the next renewal.
+
+**Tests.** `test_no_view_of_a_value_that_was_written_in_place_is_trusted` and `test_an_older_client_gets_the_other_holders_copy`, each with 0.1, and
+`PoolTest.AnOlderClientHitsOnlyWhatNeedsNoVerifying`.
+
+**Cost.** It falls on clients of 0.2 too, which read the same fields, and need it for [K16](bug-K16-values-that-share-a-checksum.md#older-clients). Without trust they have no local hits:
+`contains_locally` says so, and hence their engines' events; a read with a timeout of 0 gives `Retry`; and all of a host's older readers share one thread's checksums.
+This was not timed.

@@ -10,4 +10,12 @@
 
 **Test.** `test_calls_beyond_the_owners_memory_are_not_hung_up_on`.
 
-**Cost.** A first burst beyond 64 calls waits a millisecond or so for each 16 more. Older clients, and clients of older owners, are still hung up on.
+**Cost.** A first burst beyond 64 calls waits a millisecond or so for each 16 more.
+
+## Older clients
+
+They know nothing of that number. But a client empties a mailbox before it names it, so its first page is in memory already, at the client's cost. Beyond its allowance
+the owner asks the kernel whether that is so, and answers whatever fits that page: any write, and a read or a reservation of up to 128 keys. A longer one fails alone, with no
+effect. Only a worker that has not touched the page is hung up on. `test_nor_are_those_of_an_older_client` shows it.
+
+An owner of 0.2 still hangs up on any client.

@@ -1,9 +1,13 @@
 # Bug 691: beside full views, a value that exceeds its buffer gives `Retry`
 
-**Open.** Found by a tester of [the fix of 130](bug-130-a-second-budget.md), which caused it. The call takes its whole timeout, where 0.2 gave `InvalidArgument` at once.
+**Found by** a tester of the first fix of [130](bug-130-a-second-budget.md), which caused it.
 
-**Cause.** `Copier::overdraft_wanted` goes by the buffers, so the value is never leased, and its size never seen.
+**How it showed.** The call took its whole timeout, where 0.2 gave `InvalidArgument` at once.
 
-**Not tried.** The owner's refusal could name the size. The fix stays, since the bug before it let one client take two thirds of a pool.
+**Cause.** The call borrowed by its buffers, so the value was never leased, and its size never seen.
+
+**Fix.** The index tells the size, with no lease. A call that still gets nowhere has its owner bring a value of any size there.
 
 **Test.** `test_a_value_that_exceeds_its_buffer_is_invalid`
+
+**Cost.** For another host's value, the error comes after about a tenth of a second.

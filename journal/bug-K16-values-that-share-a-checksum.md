@@ -30,5 +30,19 @@ alternate runs' fastest tries, in GB/s:
 
 With only AVX2, the checksum alone no longer uses the CRC32 instruction beside the folds. Without VPCLMULQDQ it takes two passes. Neither was timed.
 
-**Still open** for what older releases write or read, and until an upgrade is finished: those know only the CRC32C.
-`test_nor_is_it_taken_for_one_that_an_older_client_wrote` is expected to fail.
+## Older clients
+
+They know only the CRC32C, so their owner does the rest.
+
+- **Writers.** Before it sends such a put anywhere, it reads the bytes, compares the CRC32C, and adds the second CRC.
+- **Readers.** It [verifies for them](bug-27-stray-writes.md#clients-that-cannot-verify), and lends them no links, since only the worker checks what comes on those.
+
+**Tests.** `test_nor_is_it_taken_for_one_that_an_older_client_wrote`, `test_an_older_client_gets_the_other_holders_copy` and `OlderClients.*`.
+
+**Cost.** An older client's put is read once more, on the owner's one scrubbing thread. This was not timed.
+
+**Still open,** each with a test that is expected to fail:
+
+- A value from before `upgrade finish`. Format 11's records have no room for the second CRC, and to take it later would vouch for whatever lies there by then.
+- An older reader whose owner trusts its memory. Its views and its copies take the same hits, so either both ask the owner or neither does. We left those
+  hosts their hits and direct reads: a new client's views there are not verified at all. `--trust-memory no` closes it.

@@ -1,5 +1,6 @@
 """The programs and the Python package of release 0.1, and 0.2's. `make released` builds them."""
 
+import os
 from pathlib import Path
 from typing import Protocol
 
@@ -9,6 +10,14 @@ RELEASED_PYTHON = RELEASED / "python"
 RELEASED_SOURCE = RELEASED / "source"
 RELEASED_VERSION = "0.1.0"
 RELEASE_0_2 = RELEASED.with_name("released-0.2")
+
+
+def with_client(release: str) -> dict[str, str]:
+    """The environment for a Python whose `poolkv` is of "0.1", "0.2" or the "newest"."""
+    if release == "newest":
+        return dict(os.environ)
+    package = {"0.1": RELEASED_PYTHON, "0.2": RELEASE_0_2 / "python"}[release]
+    return os.environ | {"PYTHONPATH": str(package)}
 
 
 class Daemon(Protocol):

@@ -26,9 +26,7 @@ struct Checksum {
   Checksum& operator^=(const Checksum& other) { return *this = *this ^ other; }
 
   // Whether the bytes that this was taken of are the value's.
-  bool matches(const Checksum& of_value) const {
-    return castagnoli == of_value.castagnoli && (ieee == of_value.ieee || *of_value.ieee == 0);
-  }
+  bool matches(const Checksum& of_value) const;
   // Takes what it lacks from another account of the same value.
   void complete_from(const Checksum& other) {
     if (other.matches(*this)) {

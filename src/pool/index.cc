@@ -3,11 +3,14 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/sabotage.h"
 
 namespace poolkv::pool {
 namespace {
 
 constexpr uint64_t kShards = uint64_t{1} << 16;  // The fleet's real number is learnt later.
+// No entry has it, yet it tells an older client that the shard is served.
+constexpr Epoch kEpochOfNoEntry{UINT32_MAX};
 
 uint32_t head_count(uint32_t slots) {
   return std::bit_ceil(slots / 4 + 1);
@@ -16,7 +19,7 @@ uint32_t head_count(uint32_t slots) {
 }  // namespace
 
 uint64_t Index::bytes_for(uint32_t slots) {
-  static_assert(sizeof(Entry) == 64, "the layout is frozen");
+  static_assert(sizeof(Entry) == 64 && sizeof(ServingLease) == 16, "the layout is frozen");
   return kShards * sizeof(ServingLease) + slots * sizeof(Entry) + head_count(slots) * sizeof(Link);
 }
 
@@ -56,11 +59,13 @@ void Index::publish(const IndexEntry& published) {
   entry.offset = published.extent.offset;
   entry.size = published.extent.size;
   entry.epoch = published.epoch;
+  entry.epoch_for_older =
+      published.was_in_place && enforced(Safeguard::kHideFromOlder) ? Epoch{} : published.epoch;
   entry.castagnoli_crc = published.checksum.castagnoli;
   entry.ieee_crc = *published.checksum.ieee;
   entry.has_space = published.space.has_value();
   entry.space = published.space.value_or(protocol::kDefaultNamespace);
-  entry.was_copied = !published.was_in_place;
+  entry.was_copied = !published.was_in_place || !enforced(Safeguard::kDistrustInPlace);
   entry.next = head.load();
   ++entry.version;
   head = raw(published.slot) + 1;
@@ -88,12 +93,14 @@ void Index::unpublish(const Digest& key) {
   }
 }
 
-void Index::set_serving_lease(GroupId shard, Epoch epoch, Time deadline) {
+void Index::set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool is_memory_trusted) {
   ServingLease& lease = leases_[raw(shard)];
   if (lease.epoch != epoch) {
     lease.deadline = Time();  // So that neither epoch is ever seen with the other's deadline.
     lease.epoch = epoch;
   }
+  const bool hides = epoch != Epoch{} && !is_memory_trusted && enforced(Safeguard::kHideFromOlder);
+  lease.epoch_for_older = hides ? kEpochOfNoEntry : epoch;
   lease.deadline = deadline;
 }
 

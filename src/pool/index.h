@@ -3,6 +3,9 @@
 //
 // It is a hash table of chains whose nodes are the slots' own entries, so it never fills, rehashes
 // or keeps tombstones. A reader that meets a change misses and asks the owner: it never waits.
+//
+// Clients before release 0.3 verify half of a checksum, or none. They compare epochs of their own,
+// which agree only for what needs no verifying, and so they ask the owner for the rest.
 #pragma once
 
 #include <atomic>
@@ -31,7 +34,7 @@ class Index {
   // For a slot that is leased by a reply, and so may not be published.
   void set_ieee_crc(SlotId slot, uint32_t crc);
   uint32_t ieee_crc(SlotId slot) const;
-  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline);
+  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool is_memory_trusted);
 
   // Spares hits on the first `slots` their page faults.
   void populate(uint16_t shards, uint32_t slots) const;
@@ -58,6 +61,11 @@ class Index {
   // this is left out, and its readers ask the owner.
   static constexpr int kLongestChain = 64;
 
+  static Epoch epoch_of(const auto& lease_or_entry) {
+    const Epoch epoch = lease_or_entry.epoch;
+    return epoch != Epoch{} ? epoch : lease_or_entry.epoch_for_older.load();
+  }
+
   Link& head_of(const Digest& key) const;
   bool is_full(const Link& head) const;
 
@@ -72,7 +80,8 @@ class Index {
 // Every access here is sequentially consistent. For loads that is free on x86 and cheap on Arm, and
 // it makes spec/read_lease.pml a model of this very code.
 struct Index::ServingLease {
-  std::atomic<Epoch> epoch;
+  std::atomic<Epoch> epoch_for_older;
+  std::atomic<Epoch> epoch;  // Zero with an owner before release 0.3.
   std::atomic<Time> deadline;
 };
 
@@ -82,13 +91,14 @@ struct alignas(64) Index::Entry {
   std::atomic<uint64_t> key_low;
   std::atomic<uint64_t> offset;
   std::atomic<uint32_t> size;
-  std::atomic<Epoch> epoch;
+  std::atomic<Epoch> epoch_for_older;
   std::atomic<uint32_t> castagnoli_crc;
   Link next;
   std::atomic<bool> has_space;  // Not with an owner before release 0.3.
   std::atomic<protocol::NamespaceId> space;
   std::atomic<bool> was_copied;    // Likewise.
   std::atomic<uint32_t> ieee_crc;  // Likewise.
+  std::atomic<Epoch> epoch;        // Likewise.
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
 };
@@ -107,7 +117,7 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
       return IndexRead{{key,
                         SlotId{link - 1},
                         {entry.offset, entry.size},
-                        entry.epoch,
+                        epoch_of(entry),
                         {entry.castagnoli_crc, entry.ieee_crc.load()},
                         entry.has_space ? std::optional(entry.space.load()) : std::nullopt,
                         !entry.was_copied},
@@ -129,9 +139,9 @@ inline bool Index::shows_as_copied(SlotId slot) const {
 
 inline Epoch Index::serving_epoch(GroupId shard) const {
   const ServingLease& lease = leases_[raw(shard)];
-  const Epoch epoch = lease.epoch;
+  const Epoch epoch = epoch_of(lease);
   const Time deadline = lease.deadline;
-  return lease.epoch == epoch && Clock::now() < deadline ? epoch : Epoch{};
+  return epoch_of(lease) == epoch && Clock::now() < deadline ? epoch : Epoch{};
 }
 
 inline void Index::prefetch_tables() const {

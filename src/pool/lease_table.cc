@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/sabotage.h"
+
 namespace poolkv::pool {
 uint64_t LeaseTable::bytes_for(uint32_t slots) {
   static_assert(sizeof(Header) - offsetof(Header, writes_end) < alignof(Header),
@@ -55,7 +57,7 @@ bool LeaseTable::keep_only_writes(std::span<const SlotId> reserved) {
     }
   }
   const uint32_t end = std::min(header_->writes_end.load(), slots_);
-  if (has_departed() || !is_intact() ||
+  if (has_departed() || !is_intact() || !enforced(Safeguard::kQuarantineWrites) ||
       std::none_of(counts_, counts_ + end, [](uint64_t word) { return (word & kWrite) != 0; })) {
     return false;
   }

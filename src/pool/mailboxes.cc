@@ -1,6 +1,7 @@
 #include "pool/mailboxes.h"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -59,6 +60,12 @@ void Mailboxes::deliver(const protocol::WorkerReply& reply, Format format) {
   mailbox.state = encoded.size();
   lock.unlock();  // The worker that is woken may take this thread's core.
   wake(mailbox.state);
+}
+
+bool Mailboxes::has_first_page(uint32_t mailbox) const {
+  const uint64_t offset = bytes(mailbox) - bytes(mailbox) % getpagesize();
+  unsigned char residence = 0;
+  return mincore(memory_.at<void>(offset), 1, &residence) == 0 && (residence & 1) != 0;
 }
 
 // A worker that is busy with earlier arrivals costs no wake-up.

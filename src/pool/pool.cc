@@ -110,7 +110,7 @@ void Pool::unpublish(const Digest& key) {
 }
 
 void Pool::set_serving_lease(GroupId shard, Epoch epoch, Time deadline) {
-  index_.set_serving_lease(shard, epoch, deadline);
+  index_.set_serving_lease(shard, epoch, deadline, annex().trusts_memory);
 }
 
 void Pool::lend(WorkerId worker, SlotId slot, Checksum checksum) {

@@ -29,7 +29,7 @@ inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable&
     return std::nullopt;
   }
   leases.claim(read->entry.slot);
-  if (!still_holds(index, *read, shard, annex, of_worker)) {
+  if (!still_holds(index, *read, shard, annex, of_worker) && enforced(Safeguard::kRecheckHits)) {
     leases.drop_claim(read->entry.slot);
     return std::nullopt;
   }

@@ -54,6 +54,9 @@ struct Read {
   bool is_exact = true;  // If not, kUnsettled will do for an answer.
   bool wants_arrivals = false;
   HintSince<Format::k11, Direct> direct;
+  // The budget is borrowed. What the index shows by the time of the answer is then kOverBudget, and
+  // the worker copies it without a lease.
+  HintSince<Format::k12, bool> copies_from_index;
 };
 
 enum class ReadStatus : uint8_t {

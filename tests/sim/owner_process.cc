@@ -289,16 +289,14 @@ void OwnerProcess::slide(Extent from, Extent to) {
 }
 
 // The bytes are read some time after this call, and the core hears of it later still.
-void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
-  after(world_.between(10us, 5ms), [this, checks] {
-    std::vector<size_t> mismatches;
-    for (size_t index = 0; index < checks.size(); ++index) {
-      if (!Checksum::of(pool_->bytes(checks[index].extent)).matches(checks[index].checksum)) {
-        mismatches.push_back(index);
-      }
+void OwnerProcess::start_checks(const std::vector<Extent>& extents) {
+  after(world_.between(10us, 5ms), [this, extents] {
+    std::vector<Checksum> found;
+    found.reserve(extents.size());
+    for (const Extent extent : extents) {
+      found.push_back(Checksum::of(pool_->bytes(extent)));
     }
-    after(world_.between(10us, 5ms),
-          [this, mismatches] { core_->on_checked(mismatches, clock()); });
+    after(world_.between(10us, 5ms), [this, found] { core_->on_checked(found, clock()); });
   });
 }
 

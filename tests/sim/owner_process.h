@@ -123,7 +123,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   bool lend_links(WorkerId worker, const protocol::Lent& lent) override;
   void start_move(const owner::Move& move) override;
   void slide(Extent from, Extent to) override;
-  void start_checks(const std::vector<owner::Check>& checks) override;
+  void start_checks(const std::vector<Extent>& extents) override;
   void on_bad_copy(const protocol::Value& value, owner::BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;

@@ -97,6 +97,30 @@ uint64_t Attachment::budget_left(uint64_t overdraft) const {
   return std::clamp<int64_t>(budget + static_cast<int64_t>(overdraft) - *viewed_bytes_, 0, budget);
 }
 
+std::optional<Unleased> Attachment::find_unleased(const Digest& key) {
+  const std::optional<pool::IndexRead> read = index_->find(key);
+  if (!read || !pool::still_holds(*index_, *read, shard_of(key), annex(), namespace_)) {
+    return std::nullopt;
+  }
+  const size_t segment = segment_of(read->entry.extent);
+  if (!segments_[segment].users.enter()) {
+    return std::nullopt;
+  }
+  return Unleased{
+      {this, {segment}}, *read, bytes_in(segments_[segment].mapping, read->entry.extent)};
+}
+
+// An owner unpublishes a copy before it reuses its room, and an heir outwaits the serving lease.
+bool Attachment::has_stayed(const Unleased& value) const {
+  return pool::still_holds(*index_, value.read, shard_of(value.read.entry.key), annex(),
+                           namespace_) ||
+         !enforced(Safeguard::kRecheckUnleased);
+}
+
+void Unleased::LeaveSegment::operator()(Attachment* attachment) const {
+  attachment->leave_segment(segment);
+}
+
 bool Attachment::has_locally(const Digest& key) {
   return pool::is_published(*index_, key, shard_of(key), annex(), namespace_);
 }
@@ -195,9 +219,18 @@ Slot Attachment::take_for_commit(Slot& slot) {
 }
 
 bool Attachment::verify(const View& view, Checksum checksum) {
-  const bool is_good = checksum.matches(checksum_of(view));
+  return view.attachment_->verify(SlotId{view.slot_}, checksum_of(view), checksum);
+}
+
+bool Attachment::verify(const Unleased& value, Checksum checksum) {
+  leases_->record_hit(value.read.entry.slot);
+  return verify(value.read.entry.slot, value.read.entry.checksum, checksum);
+}
+
+bool Attachment::verify(SlotId slot, Checksum expected, Checksum found) {
+  const bool is_good = found.matches(expected) || !enforced(Safeguard::kVerifyReads);
   if (!is_good) {
-    view.attachment_->channel_->report_damage(SlotId{view.slot_});
+    channel_->report_damage(slot);
   }
   return is_good;
 }

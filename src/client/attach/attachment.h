@@ -33,6 +33,19 @@ struct EndWriteLease {
 };
 using WriteLease = std::unique_ptr<Attachment, EndWriteLease>;
 
+// A published value that no lease holds, so its room may be reused at any moment. Its bytes stay
+// mapped, and a copy of them counts only if `Attachment::has_stayed` afterwards.
+struct Unleased {
+  struct LeaveSegment {
+    size_t segment;
+    void operator()(Attachment* attachment) const;
+  };
+
+  std::unique_ptr<Attachment, LeaveSegment> mapping;
+  pool::IndexRead read;
+  ByteSpan bytes;
+};
+
 // A share of a SlotBuffer.
 using Buffer = std::shared_ptr<void>;
 
@@ -74,6 +87,10 @@ class alignas(64) Attachment {
   std::optional<View> hit(const Digest& key);
   std::optional<View> peek(const Digest& key,
                            bool was_local = true);  // The same, not counted as a use.
+  std::optional<Unleased> find_unleased(const Digest& key);
+  bool has_stayed(const Unleased& value) const;
+  // Whether the bytes of one that has stayed should have this checksum. That makes it a hit.
+  bool verify(const Unleased& value, Checksum checksum);
   bool has_locally(const Digest& key);
   // Whether the owner has been hearing from the leader of the key's shard.
   bool is_served(const Digest& key) const;
@@ -122,6 +139,7 @@ class alignas(64) Attachment {
  private:
   friend struct LeaveAttachment;
   friend struct EndWriteLease;
+  friend struct Unleased::LeaveSegment;
 
   struct alignas(64) Segment {
     ClosableRefCount users;  // Its views and slots.
@@ -148,6 +166,7 @@ class alignas(64) Attachment {
     return static_cast<int64_t>(pool::budget_charge(room.size(), limits_.pool_bytes));
   }
 
+  bool verify(SlotId slot, Checksum expected, Checksum found);
   void end_write(const EndWriteLease& lease);
   void discard(const protocol::WorkerReply& late);
   // Any of these may be the end of this object.

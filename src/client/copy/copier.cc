@@ -28,7 +28,64 @@ constexpr std::array kWays{protocol::Direct::kIfCold, protocol::Direct::kAgain,
 }  // namespace
 
 std::vector<Finding> Copier::read(std::span<const size_t> indexes) {
-  return read_in_turn(indexes, kWays);
+  std::vector<Finding> findings = read_in_turn(indexes, kWays);
+  if (idle_rounds_ > kMostIdleRounds) {
+    copy_unleased(indexes, findings);
+  }
+  return findings;
+}
+
+void Copier::copy_unleased(std::span<const size_t> indexes, std::span<Finding> findings) {
+  const auto first_lacking = [&] {
+    const auto lacks = [&](size_t index) { return !results_[index]; };
+    return static_cast<size_t>(std::ranges::find_if(indexes, lacks) - indexes.begin());
+  };
+  const size_t first = first_lacking();
+  const bool is_prefix = want_ == Want::kPrefix;
+  const AttachmentGuard owner = connection_.try_acquire();
+  std::vector<Source> sources;
+  std::vector<Chunk> chunks;
+  for (size_t i = first; owner && i < indexes.size(); ++i) {
+    if (findings[is_prefix ? first : i].status != ReadStatus::kOverBudget) {
+      continue;
+    }
+    Source source{.index = indexes[i],
+                  .unleased = owner->find_unleased(owner->digest(keys_[indexes[i]]))};
+    if (source.unleased && plan(source, chunks)) {
+      sources.push_back(std::move(source));
+    } else if (is_prefix) {
+      break;
+    }
+  }
+  if (sources.empty()) {
+    return;
+  }
+  std::deque<DirectRead> no_reads;
+  fill(no_reads, chunks);
+  for (const Source& source : sources) {
+    settle_unleased(*owner, source, std::span(chunks).subspan(source.first_chunk, source.chunks));
+  }
+  if (const size_t next = first_lacking(); is_prefix && next > first && next < findings.size()) {
+    std::swap(findings[first], findings[next]);  // The budget now ends the prefix there.
+  }
+}
+
+void Copier::settle_unleased(Attachment& owner, const Source& source,
+                             std::span<const Chunk> chunks) {
+  std::optional<Result<size_t>>& result = results_[source.index];
+  const size_t size = source.bytes().size();
+  if (!std::ranges::all_of(chunks, &Chunk::is_copied)) {
+    result = late_copy_error(ErrorCode::kRetry);
+  } else if (!owner.has_stayed(*source.unleased)) {
+    Scatter pieces;
+    append_stretch(buffers_[source.index], 0, size, pieces);
+    release(pieces);
+  } else if (!owner.verify(*source.unleased, checksum_of(chunks))) {
+    result = damaged_copy_error();
+  } else {
+    result = size;
+    was_local_[source.index] = true;
+  }
 }
 
 std::vector<Finding> Copier::read_in_turn(std::span<const size_t> indexes, Ways ways) {
@@ -81,6 +138,9 @@ void Copier::note_delivered(size_t index) const {
 std::optional<size_t> Copier::overdraft_wanted(std::span<const size_t> indexes) const {
   if (idle_rounds_ <= kMostIdleRounds) {
     return std::nullopt;
+  }
+  if (idle_rounds_ > 2 * kMostIdleRounds) {
+    return SIZE_MAX;  // A value may exceed its buffers, which shows only once it is here.
   }
   size_t largest = 0;
   for (const size_t index : indexes) {
@@ -143,9 +203,9 @@ bool Copier::plan(Source& source, std::vector<Chunk>& chunks) {
   if (results_[index] || index >= end_) {
     return false;
   }
-  const size_t size = source.view ? source.view->bytes().size() : source.direct->size;
+  const size_t size = source.direct != nullptr ? source.direct->size : source.bytes().size();
   Result<Scatter> room = claim_room(size, buffers_[index]);
-  if (!source.view) {
+  if (source.direct != nullptr) {
     // Its size may be that of a value that has ended, so only a view can show the buffers wrong.
     source.direct->into = room ? std::optional(*std::move(room)) : std::nullopt;
     return source.direct->into.has_value();
@@ -156,7 +216,7 @@ bool Copier::plan(Source& source, std::vector<Chunk>& chunks) {
     return false;
   }
   source.first_chunk = chunks.size();
-  ByteSpan rest = source.view->bytes();
+  ByteSpan rest = source.bytes();
   for (const MutableByteSpan piece : *room) {
     add_chunks(rest.first(piece.size()), piece.data(), chunks);
     rest = rest.subspan(piece.size());

@@ -8,7 +8,8 @@
 
 namespace poolkv::client {
 
-// Reads values into the caller's buffers, in any order: from views, or on links that are lent.
+// Reads values into the caller's buffers, in any order: from views, on links that are lent, or
+// with no lease at all if the caller's views leave no budget for one.
 //
 // A key's first view decides its result, and so does a direct read that brings the value. One that
 // does not is made again. Only bytes that match their checksum count as read.
@@ -35,19 +36,24 @@ class Copier {
   void note_delivered(size_t index) const;
 
  private:
-  // A value that is at hand, in one of the two ways.
+  // A value that is at hand, in one of the three ways.
   struct Source {
     size_t index = 0;
     std::optional<View> view;
     DirectRead::Value* direct = nullptr;
+    std::optional<Unleased> unleased;
     size_t first_chunk = 0;
     size_t chunks = 0;
+
+    ByteSpan bytes() const { return view ? view->bytes() : unleased->bytes; }  // Unless direct.
   };
 
   using Ways = std::span<const protocol::Direct>;
 
   std::vector<Finding> read_in_turn(std::span<const size_t> indexes, Ways ways);
   std::vector<Finding> read_once(std::span<const size_t> indexes, Ways ways);  // In the first.
+  void copy_unleased(std::span<const size_t> indexes, std::span<Finding> findings);
+  void settle_unleased(Attachment& owner, const Source& source, std::span<const Chunk> chunks);
   std::optional<size_t> overdraft_wanted(std::span<const size_t> indexes) const;
   bool is_worth_overlapping(std::span<const size_t> indexes) const;
   // Returns the indexes of the values that their loans did not bring.

@@ -31,7 +31,8 @@ class Inquiry {
  public:
   struct Options {
     bool wants_arrivals = false;
-    // If set, the answer's views may exceed the budget by about one value of so many bytes.
+    // If set, the owner brings about one value of so many bytes beyond the budget. It leases that
+    // only if the index cannot show it, or if it is of a release before 0.3.
     std::optional<size_t> overdraft;
     protocol::Direct direct{};
   };

@@ -37,7 +37,7 @@ void give_up(std::span<Slot> slots, std::span<Result<>> results) {
 
 }  // namespace
 
-Commits::~Commits() {
+void Commits::finish_all() {
   while (finish_oldest()) {
   }
 }
@@ -110,7 +110,7 @@ bool Commits::finish_oldest() {
 
 std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, Deadline& deadline) {
   std::vector<Result<>> results(slots.size());
-  std::optional<Commits> commits(std::in_place, options, /*is_chain=*/true, deadline, results);
+  Commits commits(options, /*is_chain=*/true, deadline, results);
   size_t next = 0;
   // The first is tried in any case, as a single commit is.
   const auto may_go_on = [&] {
@@ -140,10 +140,10 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
       }
     }
     if (!window.empty()) {
-      commits->start(**owner, window);
+      commits.start(**owner, window);
     }
   }
-  commits.reset();
+  commits.finish_all();
   give_up(slots.subspan(next), std::span(results).subspan(next));
   return results;
 }

@@ -22,18 +22,18 @@ struct Filled {
   Checksum checksum;
 };
 
-// The commits of one batch that are on their way. Each one's outcome goes into `results`, by the
-// time that this is destroyed.
+// The commits of one batch that are on their way. Each one's outcome goes into `results` when it
+// is finished. No destructor does that, since an Interruptible may throw out of the wait.
 class Commits {
  public:
   Commits(PutOptions options, bool is_chain, Deadline& deadline, std::span<Result<>> results)
       : options_(options), is_chain_(is_chain), deadline_(deadline), results_(results) {}
-  ~Commits();
 
   // False if the owner never saw it, and so the writes are refused.
   bool start(Attachment& owner, std::span<Filled> window);
   // False if there was none.
   bool finish_oldest();
+  void finish_all();
   uint64_t bytes_in_flight() const { return bytes_in_flight_; }
 
  private:

@@ -106,18 +106,18 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
   if (options.if_absent && !options.pin) {
     search_until_ = Clock::now() + deadline_.left() / kSearchShare;
   }
-  std::optional<Commits> commits(std::in_place, options, is_chain, deadline_, results_);
+  Commits commits(options, is_chain, deadline_, results_);
   while (!waiting_.empty() && !deadline_.has_passed()) {
     const Result<AttachmentGuard> owner = connection_.acquire(deadline_);
     if (owner) {
-      put_window(**owner, *commits);
+      put_window(**owner, commits);
     } else {
       for (const size_t index : std::exchange(waiting_, {})) {
         results_[index] = as_refusal(owner.error());
       }
     }
   }
-  commits.reset();
+  commits.finish_all();
   return std::move(results_);
 }
 

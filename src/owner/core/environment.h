@@ -12,12 +12,6 @@
 
 namespace poolkv::owner {
 
-// Bytes of the pool, and the checksum that they should have.
-struct Check {
-  Extent extent;
-  Checksum checksum;
-};
-
 enum class BadCopy : uint8_t {
   kDamaged,        // Its bytes have changed.
   kDamagedOnDisk,  // Which says nothing of the memory.
@@ -43,8 +37,10 @@ class Host {
   virtual void start_move(const Move& move) = 0;
   // Copies the bytes before it returns. Here the two places may overlap.
   virtual void slide(Extent from, Extent to) = 0;
-  // Reads the bytes, then calls Owner::on_checked.
-  virtual void start_checks(const std::vector<Check>& checks) = 0;
+  // Takes their checksums, then calls Owner::on_checked.
+  virtual void start_checks(const std::vector<Extent>& extents) = 0;
+  // If so, only a copy that was written in place is expected to change.
+  virtual bool trusts_memory() const { return false; }
   // For the operator's log.
   virtual void on_bad_copy(const protocol::Value& value, BadCopy what) = 0;
   // For that too: the values of a kept pool are given up.

@@ -435,17 +435,16 @@ void Daemon::slide(Extent from, Extent to) {
   parts_.kept->slide(from, to);
 }
 
-void Daemon::start_checks(const std::vector<Check>& checks) {
-  scrubber_.post([this, checks] {
-    std::vector<size_t> mismatches;
+void Daemon::start_checks(const std::vector<Extent>& extents) {
+  scrubber_.post([this, extents] {
+    std::vector<Checksum> found;
+    found.reserve(extents.size());
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();  // A copy may go meanwhile, which the core allows for.
-    for (size_t index = 0; index < checks.size(); ++index) {
-      if (!Checksum::of(pool_.bytes(checks[index].extent)).matches(checks[index].checksum)) {
-        mismatches.push_back(index);
-      }
+    for (const Extent extent : extents) {
+      found.push_back(Checksum::of(pool_.bytes(extent)));
     }
     ABSL_ANNOTATE_IGNORE_READS_END();
-    tell([&](Time now) { core_.on_checked(mismatches, now); });
+    tell([&](Time now) { core_.on_checked(found, now); });
     act();
   });
 }
@@ -526,6 +525,10 @@ void Daemon::on_link_down(LinkId link) {
   --master_links_;
   unreported_masters_.erase(link);
   tell([&](Time now) { core_.on_link_down(link, now); });
+}
+
+void Daemon::on_worker_format(WorkerId worker, Format format) {
+  tell([&](Time) { core_.set_worker_format(worker, format); });
 }
 
 void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request) {

@@ -93,7 +93,8 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   bool lend_links(WorkerId worker, const protocol::Lent& lent) override;
   void start_move(const Move& move) override;
   void slide(Extent from, Extent to) override;
-  void start_checks(const std::vector<Check>& checks) override;
+  void start_checks(const std::vector<Extent>& extents) override;
+  bool trusts_memory() const override { return pool_.annex().trusts_memory; }
   void on_bad_copy(const protocol::Value& value, BadCopy what) override;
   void on_pool_dropped(std::string_view reason) override;
   void on_disk_dropped(std::string_view reason) override;
@@ -106,6 +107,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
 
+  void on_worker_format(WorkerId worker, Format format) override;
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
   std::vector<SlotId> slots_reserved_by(WorkerId worker) override;
   void on_worker_gone(WorkerId worker) override;

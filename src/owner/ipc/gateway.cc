@@ -47,6 +47,7 @@ class SocketGateway final : public Gateway {
   Result<> attach(Fd& socket);
   bool cover(uint32_t mailbox, Worker& worker);
   void cover_ahead(uint32_t mailbox, Worker& worker);
+  bool admit_uncovered(const protocol::WorkerRequest& request, uint32_t mailbox, Worker& worker);
   void on_readable(Worker& worker);
   void take_next_turn();
   void read_request(Worker& worker);
@@ -223,6 +224,27 @@ void SocketGateway::cover_ahead(uint32_t mailbox, Worker& worker) {
   }
 }
 
+// An older client has written to the mailbox's first page, so a reply there takes no more memory. A
+// call whose reply could be longer fails alone, and has no effect.
+bool SocketGateway::admit_uncovered(const protocol::WorkerRequest& request, uint32_t mailbox,
+                                    Worker& worker) {
+  if (!worker.mailboxes.has_first_page(mailbox)) {
+    spdlog::warn(
+        "hung up on the worker with pid {}: the workers have more calls in flight than the owner "
+        "has memory for; give them fewer threads",
+        worker.peer.pid);
+    hang_up(worker);
+    return false;
+  }
+  if (!is_answered_in_a_page(request)) {
+    --worker.requests_in_flight;
+    worker.mailboxes.hang_up(mailbox);
+    return false;
+  }
+  worker.has_uncovered_mailboxes = true;
+  return true;
+}
+
 // One request for each turn of the loop, so that no worker can starve the others.
 void SocketGateway::read_request(Worker& worker) {
   const std::optional<ByteSpan> message = listener_->receive(worker.socket, buffer_);
@@ -233,8 +255,13 @@ void SocketGateway::read_request(Worker& worker) {
     return;
   }
   bytes_in_turn_ += message->size();
-  if (take_format(*message, worker)) {
-    return;
+  if (!std::exchange(worker.has_spoken, true)) {
+    const std::optional<Format> named = format_named_by(*message);
+    worker.format = named.value_or(Format::k10);
+    events_->on_worker_format(worker.id, worker.format);
+    if (named) {
+      return;
+    }
   }
   const std::optional<protocol::WorkerRequest> request = parse_request(*message, worker.format);
   const std::optional<uint32_t> mailbox = request ? mailbox_for(*request) : std::nullopt;
@@ -243,16 +270,10 @@ void SocketGateway::read_request(Worker& worker) {
     hang_up(worker);
     return;
   }
-  if (mailbox && !cover(*mailbox, worker)) {
-    spdlog::warn(
-        "hung up on the worker with pid {}: the workers have more calls in flight than the owner "
-        "has memory for; give them fewer threads",
-        worker.peer.pid);
-    hang_up(worker);
-    return;
-  }
-  if (mailbox) {
+  if (mailbox && cover(*mailbox, worker)) {
     cover_ahead(*mailbox, worker);
+  } else if (mailbox && !admit_uncovered(*request, *mailbox, worker)) {
+    return;
   }
   if (worker.format == Format::k10 && std::holds_alternative<protocol::Reserve>(*request)) {
     worker.leases->promise_write_leases();  // Release 0.1 writes nothing in place.
@@ -374,7 +395,12 @@ void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
   const std::shared_ptr<Worker> worker = found->second;
   lock.unlock();  // The worker that is woken may take this thread's core.
   worker->requests_in_flight -= std::holds_alternative<protocol::Arrived>(reply) ? 0 : 1;
-  worker->mailboxes.deliver(reply, worker->format);
+  const auto mailbox = [](const auto& any) { return pool::mailbox_of(any.id); };
+  // No client frees that page again.
+  if (!worker->has_uncovered_mailboxes ||
+      worker->mailboxes.has_first_page(std::visit(mailbox, reply))) {
+    worker->mailboxes.deliver(reply, worker->format);
+  }
 }
 
 bool SocketGateway::lend(WorkerId id, const protocol::Lent& lent, std::span<const int> sockets) {

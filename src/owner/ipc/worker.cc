@@ -77,16 +77,18 @@ std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request) {
   return std::visit(mailbox, request);
 }
 
-bool take_format(ByteSpan message, Worker& worker) {
-  if (std::exchange(worker.has_spoken, true)) {
-    return false;
-  }
+bool is_answered_in_a_page(const protocol::WorkerRequest& request) {
+  constexpr size_t kMostResults = protocol::kMaxBatchKeys / 8;  // All of them take six pages.
+  // The outcome of a write takes one byte.
+  return std::holds_alternative<protocol::Commit>(request) ||
+         std::holds_alternative<protocol::Erase>(request) ||
+         (batch_size(request) <= kMostResults &&
+          !std::holds_alternative<protocol::LocatePrefix>(request));
+}
+
+std::optional<Format> format_named_by(ByteSpan message) {
   const auto [format, rest] = split_mark(message);
-  if (!rest.empty() || !is_spoken(format)) {
-    return false;
-  }
-  worker.format = format;
-  return true;
+  return rest.empty() && is_spoken(format) ? std::optional(format) : std::nullopt;
 }
 
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format) {

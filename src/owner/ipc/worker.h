@@ -28,6 +28,7 @@ struct Worker {
   LeaseWatch watch;
   Quarantine quarantine;
   uint32_t mailboxes_charged = pool::kFirstMailboxes;
+  std::atomic<bool> has_uncovered_mailboxes = false;
   bool is_gone = false;  // The core has been told.
 };
 
@@ -40,8 +41,11 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
 // The mailbox that the answer goes to, if the request has one.
 std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request);
 
-// True if this is the worker's first message, and names a format, which is then the worker's.
-bool take_format(ByteSpan message, Worker& worker);
+// Whether the answer surely fits the first page of its mailbox.
+bool is_answered_in_a_page(const protocol::WorkerRequest& request);
+
+// For a worker's first message. That of a client of release 0.1 is a request.
+std::optional<Format> format_named_by(ByteSpan message);
 
 // Empty if the message is not one that the client would ever send.
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format);

@@ -1,15 +1,18 @@
 """A client keeps to its room, its calls in flight and its time."""
 
 import select
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from subprocess import PIPE
 
 import pytest
 
 import poolkv
-from harness import KIB, MIB, PATIENCE, Node, metric, put_eventually, wait_until
+from harness import KIB, MIB, PATIENCE, Node, metric, put_eventually, running, wait_until
 from known_bugs import known_bug, promise
+from released import with_client
 
 
 def restart_with_its_pool(owner: Node) -> None:
@@ -83,6 +86,33 @@ def test_calls_beyond_the_owners_memory_are_not_hung_up_on(start_cluster, thread
         list(pool.map(get, range(200)))
     assert store.get("absent", timeout=PATIENCE) is None
     slot.commit(timeout=PATIENCE)
+
+
+MANY_CALLS = """
+import poolkv, sys
+store = poolkv.connect(sys.argv[1], timeout=60)
+slot = store.reserve("open", 100, timeout=60)
+input("attached\\n")
+for number in range(200):
+    store.get_many([f"absent {key}" for key in range(200 if number == 100 else 1)], timeout=0.005)
+input("asked\\n")
+assert store.get("absent", timeout=60) is None
+slot.commit(timeout=60)
+"""
+
+
+@pytest.mark.parametrize("client", ["0.1", "0.2"])
+def test_nor_are_those_of_an_older_client(start_cluster, client):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=1024)
+    _idle = [cluster.connect(0) for _ in range(129)]
+    command = sys.executable, "-c", MANY_CALLS, cluster.owners[0].socket
+    with running(*command, stdin=PIPE, stdout=PIPE, env=with_client(client)) as older:
+        assert older.stdout.readline() == "attached\n"
+        with cluster.owners[0].paused():
+            print(file=older.stdin, flush=True)
+            assert older.stdout.readline() == "asked\n"
+        print(file=older.stdin, flush=True)
+        assert older.wait(PATIENCE) == 0
 
 
 @pytest.mark.hogs_cores

@@ -4,17 +4,17 @@ import pytest
 
 import poolkv
 from harness import MIB, PATIENCE, put_eventually
-from known_bugs import known_bug, promise
 
 
-@pytest.mark.parametrize("has_views", [False, pytest.param(True, marks=known_bug(691))])
-def test_a_value_that_exceeds_its_buffer_is_invalid(start_cluster, has_views):
-    store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=48).connect(0)
+@pytest.mark.parametrize("writer", [0, 1], ids=["here", "elsewhere"])
+@pytest.mark.parametrize("has_views", [False, True])
+def test_a_value_that_exceeds_its_buffer_is_invalid(start_cluster, has_views, writer):
+    stores = start_cluster(masters=1, owners=2, replicas=1, pool_mib=48).connect_to_all()
+    store = stores[0]
+    put_eventually(stores[writer], "long", bytes(2 * MIB))
     viewed = [str(number) for number in range(store.limits().budget_bytes // MIB)]
     for key in viewed:
         put_eventually(store, key, bytes(MIB))
-    put_eventually(store, "long", bytes(2 * MIB))
     _views = [store.get(key, timeout=PATIENCE) for key in viewed if has_views]
     (result,) = store.get_many_into(["long"], [bytearray(MIB)])
-    with promise():
-        assert isinstance(result, poolkv.InvalidArgument)
+    assert isinstance(result, poolkv.InvalidArgument)

@@ -1,6 +1,5 @@
 """Writes that land in a pool when nobody expects them any more."""
 
-import os
 import sys
 from subprocess import PIPE, run
 
@@ -20,7 +19,7 @@ from harness import (
     wait_until,
 )
 from known_bugs import known_bug, promise
-from released import RELEASE_0_2, RELEASED_PYTHON
+from released import with_client
 
 # Its child stands for a device, which outlives the process that gave it the pages.
 WORKER_WITH_A_DEVICE = """
@@ -54,7 +53,6 @@ while True:
     except poolkv.Retry:
         pass
 """
-CLIENTS = {"0.2": os.environ | {"PYTHONPATH": str(RELEASE_0_2 / "python")}, "newest": None}
 
 
 def restart(owner: Node) -> None:
@@ -63,7 +61,7 @@ def restart(owner: Node) -> None:
     wait_until(owner.is_ready, "it is back")
 
 
-@pytest.mark.parametrize("client", CLIENTS)
+@pytest.mark.parametrize("client", ["0.2", "newest"])
 @pytest.mark.parametrize("case", ["plain", "restart", "restart before the death"])
 def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, client):
     cluster = start_cluster(masters=1, owners=2)
@@ -72,7 +70,7 @@ def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, c
     command = sys.executable, "-c", WORKER_WITH_A_DEVICE, owner.socket
     keys, value = [f"other {number}" for number in range(16)], payload("other", MIB)
     with running(
-        *command, stdin=PIPE, stdout=PIPE, cwd=ROOT / "tests", env=CLIENTS[client]
+        *command, stdin=PIPE, stdout=PIPE, cwd=ROOT / "tests", env=with_client(client)
     ) as worker:
         assert worker.stdout.readline() == "pinned\n"
         wait_until(lambda: metric(owner, "passing_bytes") == 3 * MIB, "all that it holds counts")
@@ -112,9 +110,8 @@ input()
 @pytest.mark.parametrize("client", ["0.1", pytest.param("0.2", marks=known_bug(664)), "newest"])
 def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, client):
     (owner,) = start_cluster(masters=1, owners=1, replicas=1).owners
-    environment = CLIENTS.get(client, os.environ | {"PYTHONPATH": str(RELEASED_PYTHON)})
     command = sys.executable, "-c", WORKER_WITH_A_COPIED_SLOT, owner.socket
-    with running(*command, stdin=PIPE, stdout=PIPE, env=environment) as worker:
+    with running(*command, stdin=PIPE, stdout=PIPE, env=with_client(client)) as worker:
         assert worker.stdout.readline() == "reserved\n"
         wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "both count")
     wait_until(lambda: metric(owner, "passing_bytes") <= MIB, "its death is seen")
@@ -122,7 +119,7 @@ def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, 
         wait_until(lambda: metric(owner, "passing_bytes") == 0, "the slot is free", 15)
 
 
-@pytest.mark.parametrize("client", CLIENTS)
+@pytest.mark.parametrize("client", ["0.1", "0.2", "newest"])
 @pytest.mark.parametrize("case", ["plain", "restart"])
 def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, case, client):
     flags = ["--owner-flags=--trust-memory yes --scrub-rate 0"]
@@ -139,4 +136,4 @@ def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, 
         assert read(store, "key") == value
         write(b"late")
     command = sys.executable, "-c", READER, owner.socket
-    run(command, input=value, env=CLIENTS[client], check=True, timeout=PATIENCE)
+    run(command, input=value, env=with_client(client), check=True, timeout=PATIENCE)

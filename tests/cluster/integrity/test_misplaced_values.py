@@ -1,22 +1,41 @@
 """One value is written over another that has the same length and the same CRC32C."""
 
-import os
 import struct
 import sys
 from contextlib import suppress
-from subprocess import run
+from subprocess import PIPE, run
 
 import pytest
 
 import poolkv
-from harness import KIB, PATIENCE, Cluster, address_of, back_door, metric, payload, read, wait_until
+from harness import (
+    BIN,
+    KIB,
+    PATIENCE,
+    Cluster,
+    address_of,
+    back_door,
+    metric,
+    payload,
+    read,
+    wait_until,
+)
 from known_bugs import known_bug, promise
-from released import RELEASE_0_2
+from released import RELEASE_0_2, use_programs, with_client
 
 NO_SCRUB = ["--owner-flags=--trust-memory no --scrub-rate 0"]
 WRITER = """
 import poolkv, sys
 poolkv.connect(sys.argv[1], timeout=60).put("key", sys.stdin.buffer.read(), timeout=60)
+"""
+READER = """
+import poolkv, sys
+store, buffer = poolkv.connect(sys.argv[1], timeout=60), bytearray(2 << 20)
+if sys.argv[2] == "view":
+    got = store.get("key", timeout=60)
+else:
+    got = buffer[: store.get_many_into(["key"], [buffer], timeout=60)[0]]
+sys.stdout.buffer.write(bytes(got))
 """
 
 
@@ -100,13 +119,48 @@ def test_the_scrub_finds_it(start_cluster):
     assert read(cluster.connect(0), "key") == RIGHT
 
 
-@known_bug("K16")
-def test_nor_is_it_taken_for_one_that_an_older_client_wrote(start_cluster):
-    cluster = start_cluster(masters=1, owners=1, replicas=1, flags=NO_SCRUB)
+@pytest.mark.parametrize("host", [0, 1], ids=["here", "elsewhere"])
+@pytest.mark.parametrize("client", ["0.1", "0.2"])
+def test_nor_is_it_taken_for_one_that_an_older_client_wrote(start_cluster, client, host):
+    cluster = start_cluster(masters=1, owners=2, replicas=1, flags=NO_SCRUB)
     command = sys.executable, "-c", WRITER, cluster.owners[0].socket
-    older = os.environ | {"PYTHONPATH": str(RELEASE_0_2 / "python")}
-    run(command, input=RIGHT, env=older, check=True)
-    store = cluster.connect(0)
+    run(command, input=RIGHT, env=with_client(client), check=True)
+    assert read(cluster.connect(0), "key") == RIGHT
+    misplace(cluster)
+    assert as_copy(cluster.connect(host)) is None
+
+
+@pytest.mark.parametrize(
+    ("client", "way", "trust"),
+    [
+        *((client, way, "no") for client in ("0.1", "0.2") for way in ("view", "copy")),
+        pytest.param("0.2", "copy", "yes", marks=known_bug("K16")),
+    ],
+)
+def test_an_older_client_gets_the_other_holders_copy(start_cluster, client, way, trust):
+    flags = [f"--owner-flags=--trust-memory {trust} --scrub-rate 0"]
+    cluster = start_cluster(masters=1, owners=2, flags=flags)
+    cluster.connect(0).put("key", RIGHT, timeout=PATIENCE)
+    misplace(cluster)
+    command = sys.executable, "-c", READER, cluster.owners[0].socket, way
+    is_right = run(command, stdout=PIPE, env=with_client(client), check=True).stdout == RIGHT
+    with promise():
+        assert is_right
+
+
+@known_bug("K16")
+def test_nor_is_it_taken_for_one_from_before_an_upgrade(start_cluster):
+    older = RELEASE_0_2 / "bin"
+    cluster = start_cluster(masters=1, owners=1, replicas=1, flags=NO_SCRUB, programs=older)
+    store, (master,), (owner,) = cluster.connect(0), cluster.masters, cluster.owners
+    store.put("key", RIGHT, timeout=PATIENCE)
+    wait_until(lambda: metric(owner, "pool_kept"), "the pool is kept")
+    for node in (owner, master):
+        node.crash()
+        use_programs(node, BIN)
+        node.restart()
+        cluster.tool("wait")
+    cluster.tool("upgrade", "finish")
     assert read(store, "key") == RIGHT
     misplace(cluster)
     with promise():

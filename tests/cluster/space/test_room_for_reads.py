@@ -1,8 +1,6 @@
 """Reads that need more room than their host's pool has go on in rounds, and leave none out."""
 
-import os
 import re
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -11,7 +9,6 @@ import pytest
 
 from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until, worker
 from hosts import masters_at
-from known_bugs import known_bug, promise
 
 POOL_MIB = 64
 BLOCK = 256 * KIB
@@ -133,26 +130,30 @@ def test_views_of_small_values_hold_only_a_third_of_a_pool(
     assert len(views) == third
 
 
-# It fills its budget with views, and stops itself in the midst of its copies, again and again.
+# It fills its budget with views. Then its copy meets a page that it may not write to, and the
+# handler of that fault waits for ever.
 COPIES_BESIDE_VIEWS = """
-    import os, poolkv, signal, sys, threading, time
+    import ctypes, mmap, os, poolkv, signal, sys, threading, time
 
-    def copy():
-        buffers = [bytearray((30 << 20) // count) for _ in range(count)]
-        while True:
-            store.get_many_into([f"copied {number}" for number in range(count)], buffers)
+    def report():
+        while not memory[0]:
+            time.sleep(0.01)
+        print("it copies")
 
-    count = int(sys.argv[2])
-    store = poolkv.connect(sys.argv[1], timeout=60)
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # No thread helps, for those block it.
+    count, libc, memory = int(sys.argv[2]), ctypes.CDLL(None), mmap.mmap(-1, 30 << 20)
+    store, size = poolkv.connect(sys.argv[1], timeout=60), len(memory) // count
     views = [store.get(f"viewed {number}", timeout=60) for number in range(32)]
-    threading.Thread(target=copy).start()
-    while True:
-        time.sleep(0.05)
-        os.kill(os.getpid(), signal.SIGSTOP)
+    buffers = [memoryview(memory)[number * size :][:size] for number in range(count)]
+    trap = ctypes.addressof(ctypes.c_char.from_buffer(memory)) + size - mmap.PAGESIZE
+    assert libc.mprotect(ctypes.c_void_p(trap), mmap.PAGESIZE, mmap.PROT_READ) == 0
+    libc.signal(signal.SIGSEGV, libc.pause)
+    threading.Thread(target=report, daemon=True).start()
+    store.get_many_into([f"copied {number}" for number in range(count)], buffers, timeout=600)
 """
 
 
-@pytest.mark.parametrize("values", [30, pytest.param(1, marks=known_bug(130))])
+@pytest.mark.parametrize("values", [30, 1])
 def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
     start_cluster, values
 ):
@@ -164,25 +165,27 @@ def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
     )
 
     def errors_of_pinning(keys):
-        blocks = [bytes(30 * MIB // values if key in copied else MIB) for key in keys]
+        blocks = [b"x" * (30 * MIB // values if key in copied else MIB) for key in keys]
         errors = store.put_many(keys, blocks, pin=True, timeout=PATIENCE)
         return [str(error) for error in errors if error]
 
-    def delete(keys):
-        wait_until(lambda: not any(store.delete_many(keys, timeout=PATIENCE)), "they are deleted")
-
-    def has_room_while_the_copier_stands_still():
-        os.waitid(os.P_PID, copier.pid, os.WSTOPPED)
-        delete(copied)
-        if any("is full" in error for error in errors_of_pinning(half)):
-            return False
-        delete(half)
-        wait_until(lambda: not errors_of_pinning(copied), "there is something to copy")
-        copier.send_signal(signal.SIGCONT)
-        return True
-
     wait_until(lambda: not errors_of_pinning(viewed + copied), "all are saved")
-    with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket, str(values)) as copier, promise():
-        # One stop in several falls into a copy.
-        for _ in range(40 if values > 1 else 1000):
-            assert has_room_while_the_copier_stands_still()
+    with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket, str(values)) as copier:
+        assert copier.stdout.readline() == "it copies\n"
+        wait_until(lambda: not any(store.delete_many(copied, timeout=PATIENCE)), "they are deleted")
+        assert not any("is full" in error for error in errors_of_pinning(half))
+        assert copier.poll() is None
+
+
+@pytest.mark.parametrize("call", ["get_many_into", "restore_into"])
+def test_copies_beside_full_views_bring_other_hosts_values(start_cluster, call):
+    store, other = start_cluster(masters=1, owners=2, replicas=1, pool_mib=48).connect_to_all()
+    viewed, keys = ([f"{name} {number}" for number in range(64)] for name in ("viewed", "copied"))
+    for number, key in enumerate(keys):
+        put_eventually(other if number % 5 else store, key, value_of(key))
+        put_eventually(store, viewed[number], bytes(BLOCK))
+    views = [store.get(key, timeout=PATIENCE) for key in viewed]
+    assert sum(map(len, views)) == store.limits().budget_bytes
+    buffers = [bytearray(BLOCK) for _ in keys]
+    assert getattr(store, call)(keys, buffers, timeout=PATIENCE) == [BLOCK] * len(keys)
+    assert buffers == list(map(value_of, keys))

@@ -242,6 +242,19 @@ TEST_F(Calls, AWaitCanBeInterrupted) {
   EXPECT_THAT(client_.save(chain.keys, chain.blocks, 1000h), Each(FailsWith(kRefused, "")));
 }
 
+TEST_F(Calls, AnInterruptibleMayThrowOutOfACommit) {
+  Slot slot = *client_.reserve("key", 100, kPatience);
+  owner_->stall();
+  const size_t before = owner_->requests();
+  {
+    const Interruptible interruptible(
+        [&] { return owner_->requests() > before ? throw std::runtime_error("stop") : false; });
+    EXPECT_THROW(client_.commit_many({&slot, 1}, {}, kPatience), std::runtime_error);
+  }
+  owner_->resume();
+  EXPECT_THAT(client_.put("key", value_, {}, kPatience), IsOk());
+}
+
 TEST_F(Calls, MoreThreadsThanMailboxesEachGetTheirOwnAnswer) {
 #ifdef __SANITIZE_THREAD__
   constexpr size_t kThreads = 200;  // It needs megabytes for each.

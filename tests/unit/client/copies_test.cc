@@ -4,6 +4,7 @@
 #include <latch>
 #include <thread>
 
+#include "client/attach/connection.h"
 #include "unit/client/fixture.h"
 
 namespace poolkv::test {
@@ -182,6 +183,34 @@ TEST_F(Copies, GoOnThoughViewsFillTheBudget) {
   ASSERT_THAT(sizes, IsOk());
   EXPECT_EQ(sizes->size(), chain.keys.size());
   EXPECT_THAT(client_.get(chain.keys.back()), FailsWith(kRetry, "over budget"));
+}
+
+TEST_F(Copies, WithoutALeaseCountOnlyIfTheValueHasStayed) {
+  const auto connection = client::Connection::open(socket_, {}, kPatience);
+  ASSERT_TRUE(owner_->store("key", value_));
+  const client::AttachmentGuard owner = (*connection)->try_acquire();
+  const auto value = owner->find_unleased(owner->digest("key"));
+  ASSERT_TRUE(value && owner->has_stayed(*value));
+  EXPECT_EQ(owner_->leased(), 0);
+
+  const Bytes other = pattern(value_.size(), 2);
+  ASSERT_TRUE(owner_->store("key", value_) && owner_->store("other", other));
+  ASSERT_TRUE(std::ranges::equal(value->bytes, other));
+  EXPECT_FALSE(owner->has_stayed(*value));
+
+  const auto again = owner->find_unleased(owner->digest("key"));
+  owner_->lose_serving_lease();  // An heir may reuse any room from then on.
+  EXPECT_FALSE(owner->has_stayed(again.value()));
+}
+
+TEST_F(Copies, GiveNoChangedBytesThoughTheirCrc32cIsTheSame) {
+  constexpr uint64_t kPolynomial = 0x105ec76f1;
+  const std::vector<Key> keys = {"key"};
+  ASSERT_TRUE(owner_->store("key", value_));
+  owner_->damage("key", kPolynomial);
+  Buffers buffers(1, value_.size());
+  EXPECT_THAT(client_.get_many_into(keys, buffers.scatters, kPatience),
+              ElementsAre(FailsWith(kRetry, "")));
 }
 
 TEST_F(Copies, AValueLargerThanTheBudgetIsNotWaitedFor) {

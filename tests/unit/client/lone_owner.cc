@@ -73,10 +73,12 @@ bool LoneOwner::arrive(Key key, ByteSpan value) {
   return is_stored;
 }
 
-void LoneOwner::damage(Key key) {
+void LoneOwner::damage(Key key, uint64_t bits) {
   const std::lock_guard lock(mutex_);
   const SlotId slot = values_.at(digest_of(key, settings_.secret));
-  pool_->bytes(extent_of(slot)).front() ^= std::byte{1};
+  for (size_t at = 0; bits != 0; bits >>= 8) {
+    pool_->bytes(extent_of(slot))[at++] ^= static_cast<std::byte>(bits);
+  }
   cells_[raw(slot)].status = ReadStatus::kLocal;
 }
 

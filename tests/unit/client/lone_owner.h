@@ -34,8 +34,8 @@ class LoneOwner final : private owner::GatewayEvents {
   bool store(Key key, ByteSpan value);
   // The same, and announces it to the reads that are held back.
   bool arrive(Key key, ByteSpan value);
-  // Changes a value's bytes. It is handed over as a local hit until a worker reports that.
-  void damage(Key key);
+  // Flips a value's first bits. It is handed over as a local hit until a worker reports that.
+  void damage(Key key, uint64_t bits = 1);
 
   size_t requests() const;  // That have arrived.
   size_t reservations_made() const;

@@ -85,16 +85,27 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_in_pool(from);
     check_in_pool(to);
   }
-  void start_checks(const std::vector<owner::Check>& checks) override {
-    std::vector<size_t> mismatches;
-    for (size_t index = 0; index < checks.size(); ++index) {
-      check_in_pool(checks[index].extent);
-      if (misreads > 0) {
-        --misreads;
-        mismatches.push_back(index);
+  // There are no bytes, so each copy has what its value's checksum says.
+  Checksum checksum_at(Extent extent) const {
+    for (const owner::Copy& copy : core.copies().by_slot()) {
+      if (copy.extent && copy.extent->offset == extent.offset) {
+        const auto [castagnoli, ieee] = copy.value.checksum;
+        return {castagnoli, *ieee != 0 ? *ieee : ~castagnoli};
       }
     }
-    end_of_checks = [this, mismatches] { core.on_checked(mismatches, rig.now_); };
+    return {};
+  }
+  void start_checks(const std::vector<Extent>& extents) override {
+    std::vector<Checksum> found;
+    for (const Extent extent : extents) {
+      check_in_pool(extent);
+      found.push_back(checksum_at(extent));
+      if (misreads > 0) {
+        --misreads;
+        ++found.back().castagnoli;
+      }
+    }
+    end_of_checks = [this, found] { core.on_checked(found, rig.now_); };
     end_checks_unless_held();
   }
   void end_checks_unless_held() {

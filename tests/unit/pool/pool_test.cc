@@ -117,6 +117,31 @@ TEST_F(PoolTest, AKeptPoolGrowsIntoAnotherSegmentAndLeavesFormerViewsAlone) {
   EXPECT_FALSE(leases_.holds(SlotId{slot_limit(kSegmentBytes) - 1}));
 }
 
+TEST_F(PoolTest, OnlyACopiedValueShowsAsOne) {
+  for (const bool was_in_place : {false, true}) {
+    pool_->publish({.key = kKey, .slot = kSlot, .epoch = Epoch{1}, .was_in_place = was_in_place});
+    EXPECT_EQ(index_.shows_as_copied(kSlot), !was_in_place);
+  }
+}
+
+TEST_F(PoolTest, AnOlderClientHitsOnlyWhatNeedsNoVerifying) {
+  // Where releases 0.1 and 0.2 look.
+  const Mapping index =
+      *Mapping::of(pool_->index_file(), Index::bytes_for(kSlots), Access::kReadOnly);
+  const auto& of_lease = *index.at<std::atomic<Epoch>>(uint64_t{raw(kShard)} * 16);
+  const auto& of_entry = *index.at<std::atomic<Epoch>>(kMiB + uint64_t{raw(kSlot)} * 64 + 36);
+  for (const bool is_trusted : {true, false}) {
+    for (const bool was_in_place : {false, true}) {
+      pool_->annex().trusts_memory = is_trusted;
+      pool_->set_serving_lease(kShard, Epoch{1}, Time::max());
+      pool_->publish({.key = kKey, .slot = kSlot, .epoch = Epoch{1}, .was_in_place = was_in_place});
+      EXPECT_NE(of_lease.load(), Epoch{});
+      EXPECT_EQ(of_entry.load() == of_lease.load(), is_trusted && !was_in_place);
+      EXPECT_TRUE(claim());
+    }
+  }
+}
+
 TEST_F(PoolTest, ALeaseOutlastsItsEntry) {
   pool_->publish({kKey, kSlot, {4096, 100}, Epoch{1}});
   ASSERT_EQ(claim().value().extent.offset, 4096);

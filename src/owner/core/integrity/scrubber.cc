@@ -30,7 +30,8 @@ bool can_check(const Copy* copy) {
 
 void Scrubber::Batch::add(const Copy& copy, Item item) {
   items.push_back(std::move(item));
-  checks.push_back({*copy.extent, copy.value.checksum});
+  extents.push_back(*copy.extent);
+  expected.push_back(copy.value.checksum);
   cost += std::max<uint64_t>(copy.value.size, kLeastCost);
 }
 
@@ -67,10 +68,21 @@ void Scrubber::verify(WriteId value, Time expires, std::function<void()> done) {
   ++waiters_;
   const auto [wanted, is_new] = wanted_.try_emplace(value);
   wanted->second.waiters.push_back(std::move(done));
-  wanted->second.expires = expires;
+  wanted->second.expires = std::max(wanted->second.expires, expires);
   if (is_new) {
     wanted_order_.push_back(value);
   }
+}
+
+void Scrubber::verify_held(const Copy& copy, Time expires, const std::function<void()>& done) {
+  verify(copy.value.id, expires, [this, slot = copy.slot, value = copy.value.id, done] {
+    const Hold held = copies_.at(slot);
+    if (held && held->value.id == value && held->whole && held->ended) {
+      recheck(held, done);
+    } else {
+      done();
+    }
+  });
 }
 
 void Scrubber::poll() {
@@ -89,7 +101,7 @@ void Scrubber::poll() {
     add_wanted();
   }
   if (!batch_.items.empty()) {
-    context_.host.start_checks(batch_.checks);
+    context_.host.start_checks(batch_.extents);
   }
 }
 
@@ -144,17 +156,21 @@ void Scrubber::add_wanted() {
   }
 }
 
-void Scrubber::on_checked(const std::vector<size_t>& mismatches) {
+void Scrubber::on_checked(const std::vector<Checksum>& found) {
   const Batch batch = std::exchange(batch_, {});
-  for (const size_t index : mismatches) {
-    if (const Item& item = batch.items.at(index); item.copy) {
+  for (size_t index = 0; index < batch.items.size(); ++index) {
+    const Item& item = batch.items[index];
+    if (found.at(index).matches(batch.expected[index])) {
+      if (item.copy && std::exchange(item.copy->awaits_second_crc, false)) {
+        item.copy->value.checksum = found[index];
+        copies_.refresh(*item.copy);
+      }
+    } else if (item.copy) {
       condemn(*item.copy);
     } else {
       suspect(item.value);
     }
-  }
-  for (const Check& check : batch.checks) {
-    context_.counters.scrubbed_bytes += batch.is_for_saves ? 0 : check.extent.size;
+    context_.counters.scrubbed_bytes += batch.is_for_saves ? 0 : batch.extents[index].size;
   }
   for (const Item& item : batch.items) {
     if (!item.copy) {

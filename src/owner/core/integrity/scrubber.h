@@ -32,12 +32,14 @@ class Scrubber {
   bool suspect(WriteId value);
   // Calls `done`, never at once, when the whole copy has been found good or has been ended.
   void recheck(const Hold& copy, std::function<void()> done);
-  // The same for a save, which waits behind every other check, and holds nothing in place
+  // The same for a worker's call, which waits behind every other check, and holds nothing in place
   // meanwhile. `done` is dropped if the check has not begun by `expires`.
   void verify(WriteId value, Time expires, std::function<void()> done);
+  // The same for a copy that is read even if it ends meanwhile, since the caller holds it.
+  void verify_held(const Copy& copy, Time expires, const std::function<void()>& done);
 
   void poll();
-  void on_checked(const std::vector<size_t>& mismatches);
+  void on_checked(const std::vector<Checksum>& found);
 
  private:
   struct Item {
@@ -54,7 +56,8 @@ class Scrubber {
 
   struct Batch {
     std::vector<Item> items;
-    std::vector<Check> checks;  // One for each item.
+    std::vector<Extent> extents;  // One of each for each item.
+    std::vector<Checksum> expected;
     uint64_t cost = 0;
     bool is_for_saves = false;
 

@@ -1,5 +1,6 @@
 #include "owner/core/read/reads.h"
 
+#include "base/sabotage.h"
 #include "owner/core/read/fetch_times.h"
 #include "owner/core/read/holder_counts.h"
 #include "owner/core/read/urgency.h"
@@ -84,8 +85,12 @@ void Reads::begin(uint64_t id) {
   const protocol::Read& request = read.request;
   read.items.resize(request.keys.size());
   read.lifetime = std::make_shared<bool>();
+  // Only the worker checks what comes on a lent link.
+  const bool needs_owners_check = context_.lacks_second_crc(read.worker) &&
+                                  !context_.host.trusts_memory() &&
+                                  enforced(Safeguard::kCheckForOlder);
   const bool may_go_direct = *request.direct != protocol::Direct::kNo && !is_probe(request.mode) &&
-                             context_.format >= Format::k11;
+                             context_.format >= Format::k11 && !needs_owners_check;
   std::vector<uint16_t> to_probe;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
@@ -477,6 +482,10 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   }
   item.charged_bytes = charge;
   read.charged_bytes += charge;
+  if (item.copy->whole && must_check_for(read.worker, *item.copy)) {
+    check(ticket, read, item);
+    return;
+  }
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
     return;
@@ -487,6 +496,26 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   fetcher_.fetch(
       Hold(item.copy), urgency_of_read(uint64_t{size} * read.items.size()),
       [this, ticket](FetchResult result) { on_fetched(ticket, result); }, item.only_from);
+}
+
+// A client of release 0.1 verifies no view, and one of 0.2 only the first CRC.
+bool Reads::must_check_for(WorkerId worker, const Copy& copy) const {
+  const Format format = context_.format_of(worker);
+  const bool can_verify = format >= (*copy.value.checksum.ieee != 0 ? Format::k12 : Format::k11);
+  return !can_verify && (copy.was_filled_in_place || !context_.host.trusts_memory()) &&
+         enforced(Safeguard::kCheckForOlder);
+}
+
+void Reads::check(Ticket ticket, const Read& read, Item& item) {
+  item.stage = Stage::kChecking;
+  item.status = ReadStatus::kOverloaded;
+  scrubber_.verify_held(*item.copy, read.request.deadline, [this, ticket] {
+    Read* waiting = touch_read(ticket.read);
+    if (waiting != nullptr && waiting->items[ticket.item].stage == Stage::kChecking) {
+      waiting->items[ticket.item].stage = Stage::kDone;
+      waiting->items[ticket.item].status = ReadStatus::kLocal;  // `hand_over` sees the verdict.
+    }
+  });
 }
 
 // A copy that no leader has granted is not in the index, and must wait for the answer.
@@ -508,7 +537,7 @@ void Reads::finish(uint64_t id) {
   protocol::ReadDone done{.id = read.request.id, .times = times_of(read), .answered = context_.now};
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
-    done.results.push_back(hand_over(read.worker, item));
+    done.results.push_back(hand_over(read, item));
     if (is_prefix(read.request.mode) && !is_found(done.results.back().status)) {
       break;
     }
@@ -549,7 +578,8 @@ protocol::ReadTimes Reads::times_of(const Read& read) const {
   return times;
 }
 
-protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
+protocol::ReadResult Reads::hand_over(const Read& read, const Item& item) {
+  const WorkerId worker = read.worker;
   protocol::OwnerReport& counters = context_.counters;
   protocol::NamespaceReads& reads = context_.namespace_reads.of(context_.namespaces.of(worker));
   if (!is_leased(item.status)) {
@@ -562,6 +592,10 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   }
   if (item.copy->integrity == Integrity::kDamaged) {
     return {ReadStatus::kNextRound};  // Found out while the read waited for its other keys.
+  }
+  if (*read.request.copies_from_index && item.copy->published &&
+      lookups_.has_lease(item.copy->value.key) && enforced(Safeguard::kWithholdLeases)) {
+    return {ReadStatus::kOverBudget};  // It counts as a hit when the worker has copied it.
   }
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
   ++reads.hits;

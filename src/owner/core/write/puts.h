@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/integrity/revalidator.h"
+#include "owner/core/integrity/scrubber.h"
 #include "owner/core/metadata/shard_writes.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/write/pin_claims.h"
@@ -15,7 +16,7 @@ class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, ExistingValues& existing,
        Reservations& reservations, SaveCredits& credits, PinClaims& pins, ShardWrites& writes,
-       Revalidator& revalidator)
+       Revalidator& revalidator, Scrubber& scrubber)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -25,7 +26,8 @@ class Puts {
         credits_(credits),
         pins_(pins),
         writes_(writes),
-        revalidator_(revalidator) {}
+        revalidator_(revalidator),
+        scrubber_(scrubber) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -87,6 +89,8 @@ class Puts {
   };
 
   Put& add(Put fresh);
+  void complete_checksum(Put& put);
+  void begin(Put& put);
   // Null unless the put still waits for that owner.
   Target* awaited(WriteId id, Incarnation owner);
 
@@ -136,6 +140,7 @@ class Puts {
   PinClaims& pins_;
   ShardWrites& writes_;
   Revalidator& revalidator_;
+  Scrubber& scrubber_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };
