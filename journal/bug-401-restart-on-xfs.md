@@ -6,7 +6,8 @@ an orderly stop and start both disks were `unusable`, and 200 pins of 200 were l
 **Cause.** Every start called `fallocate` over both files. XFS wants free room for the range even where it is allocated,
 and gave ENOSPC. Bug 354 then made a loss of that.
 
-**Fix.** `DiskFiles::reserve` asks for nothing if the file has its blocks. Nothing else was tried. It costs no speed,
-availability or format. A `disk_size` that has grown still asks for the whole range, and so can still lead to bug 354.
+**Fix.** `DiskFiles::reserve` asks the filesystem for the file's holes, by `FIEMAP`, and takes room only for those. At
+first it only skipped a file that had all its blocks, which left [bug 521](bug-521-xfs-asks-for-its-room-again.md). Where `FIEMAP` is missing, that is
+still all it can do. A disk that is not to grow opens even if the room is refused. It costs no speed, availability or format.
 
 **Test.** `test_values_outlast_restarts_on_a_nearly_full_filesystem`, on ext4, XFS and btrfs.

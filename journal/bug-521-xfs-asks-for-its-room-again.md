@@ -6,4 +6,6 @@
 
 **The cause.** If any block was missing, the owner asked `fallocate` for the whole file, and XFS wants that much free.
 
-**The fix and its tests** are told with 401.
+**The fix.** It finds the holes by `FIEMAP`, and asks for each by itself. If the room is refused, a disk that is not to grow is opened all the same. It costs nothing.
+
+**The test.** `test_values_outlast_restarts_on_a_nearly_full_filesystem` copies a disk sparsely, and lets it grow.

@@ -11,6 +11,10 @@ The simulator's `--disks --kept-pools --seed 930000180` at 99a9627d is the same 
 member had registered while its disk was unusable, so the root never heard of the former fleet. After a power cut that
 disk opened, and its owner checked in for a fleet that did not count.
 
+So is `--disks --kept-pools --seed 888025` at 126bb4f3 with bda7ffb1, a tree that lacks this fix. Every group seemed to
+await nobody, since the simulator printed only the awaited masters. It now prints the owners too. With only the witness
+record added, that seed has the same 36 faults up to the roll call, which then ends. The later faults differ, and it passes.
+
 **Fix.** Only a check-in from before the registration used to name the former fleet.
 
 - Now every check-in names the disk's fleet, and the root notes it at any heartbeat.
@@ -21,4 +25,5 @@ disk opened, and its owner checked in for a fleet that did not count.
 **What is left.** The roll call still waits, and the status says why, if the records are lost too and the root could not
 be told. **Cost:** 8 bytes in a check-in.
 
-The test is `test_an_upgraded_fleet_starts_though_owners_have_former_disks`.
+The tests are `test_an_upgraded_fleet_starts_though_owners_have_former_disks` and, for the seeds' way,
+`test_a_fleet_starts_though_former_disks_open_only_now`.

@@ -1,13 +1,27 @@
-# Bug 682: a copy that was made during the last run passes for the disk
+# Bug 682: a copy that was made during the last run passed for the disk
 
-**Open.** Found by a tester of the fix of bug 531. Both owners started on snapshots of their disks, and a pin that was put
+**Found by** a tester of the fix of bug 531. Both owners started on snapshots of their disks, and a pin that was put
 after those were taken was lost, though the real disks had it.
 
-**Cause.** `KeptDisk::examine` goes by the label's writer, which is the same in both.
+**Cause.** `KeptDisk::examine` went by the label's writer, which is the same in both.
 
-**Fixed for a run that has shut down.** The root knows that it closed its disk, and tells its heir. A label of that run that
-is still open is then a copy's, and the wait for the real disk goes on.
+**The first fix** took an open label for a copy's if the run had closed its disk. It did nothing after a crash, and
+caused [bug 730](bug-730-a-damaged-header-passes-for-a-copy.md).
 
-**What stays.** After a crash, the real disk is open too. Only a count of syncs that the root had committed could tell it from a copy. That was not tried.
+**Fix.** The index's header has always counted its syncs. An owner now reports the count of the latest sync that covered
+a write, and the root commits it as the disk's *mark*. A disk that falls short of the mark is a stand-in. Its own count
+goes on rising, so a stand-in's label names no writer at all.
 
-The test is `test_a_snapshot_does_not_pass_for_the_disk`.
+A mark leaves the root's version alone. Otherwise every owner and shard would get a roster twice a second. No owner
+witnesses it either, or every backup of the root would be outdated at once.
+
+**Not chosen.** To commit the mark only at a silence fails if the masters lose their power too. The witness record could
+hold it, but goes back with a snapshot of the whole host.
+
+**Tests.** `test_a_snapshot_does_not_pass_for_the_disk`; `CopiesFromRunsThatCrashedEndNoWaitHoweverLongTheyAreUsed`, which
+catches `check-disk-mark`; `CopiesThatLackNoWriteAreAsGoodAsTheDisks`; `TheMarksOfDisksAreNoNewsToAnyOwner`.
+
+**Cost.** While disks are written, two entries a second in the root's log, and 13 bytes a second for each disk. It
+begins at `upgrade finish`. A drive that loses writes which it has synced now counts as a copy. A copy still passes if
+all that it lacks came after the last mark: in the two seconds before the crash, or while the root was out of reach. So
+does one whose index was copied after the last write, and its values before.

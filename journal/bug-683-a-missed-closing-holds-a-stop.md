@@ -1,12 +1,20 @@
-# Bug 683: an owner with a bad disk stays if it has missed another's closing
+# Bug 683: an owner with a bad disk stayed if it had missed another's closing
 
-**Open.** Found by a tester of the second fix of bug 352, which caused it. The owner was paused while the other holder
-stopped, or restarted afterwards. Its own stop then did not end. Nothing is lost.
+**Found by** a tester of the second fix of bug 352, which caused it. The owner was paused while the other holder
+stopped, or restarted afterwards. Its own stop then did not end. Nothing was lost.
 
-**Cause.** It counts only on copies that it has had read back. `ReadBacks` reads nothing for a holder that does not
-answer, and what `ClosedDisks` knows ends with its process.
+**Cause.** It counts only on copies that it has had read back. `ReadBacks` read nothing for a holder that did not
+answer, and what `ClosedDisks` knew ended with its process.
 
-**Not tried.** The closing owner could read all that it shares with such a holder, and the root could carry that word. The
-fix stays, since the bug before it lost values.
+**Fix.** The closing owner reads all that it shares with such a holder. Its last heartbeat names the owners for whose
+whole pools it has read, and the root passes that to any later run of theirs.
 
-The test is `test_an_owner_with_a_bad_disk_goes_after_the_others`.
+That word does not cover a value that repair brings later, as when a third owner passes a pin on. The receiver leaves
+those out, and tells the root, so that its heir does not go by the word at all. A crash before that commit forgets this.
+
+**Tests.** `test_an_owner_with_a_bad_disk_goes_after_the_others`; `AllIsReadBackForAHolderThatIsAway` and
+`NoReadBackCoversWhatRepairBringsLater`, which catch `read-back-for-absent` and `note-late-repairs`.
+
+**Cost.** Fields in format 12. While another holder is away, a stop reads their share of the disk, for up to its
+`drain_timeout`. As promise O5 demands, an owner with a bad disk still stays for a value whose other copy nobody has
+read: if that time ran out, if repair brought the value later, or if its disk went bad at a restart after the closing.

@@ -3,4 +3,3 @@
 | Commit | Flags of `poolkv-sim` | Failure |
 |---|---|---|
 | 7ae8dece | `--overload --seed 888048`, and 888060 | An overload costs an owner a lease, like bug 43. They were found among 80 seeds, so CI gives this mode no fresh ones. |
-| 126bb4f3 with bda7ffb1 | `--disks --kept-pools --seed 888025` | Every group stays stopped, and awaits nobody, with one of three voters on a new disk. |

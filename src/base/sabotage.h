@@ -142,19 +142,25 @@ enum class Safeguard {
   kShedUnwritten,       // But no repair waits for the sake of a value that is on no disk.
   kCountMachines,       // Two copies on one machine count as one.
   // A disk that outlives its owner.
-  kDoubtUnclosedDisk,    // After a roll call only an order reclaims a disk that was not closed,
-  kDoubtOldDisk,         // or not by the last run.
-  kKeepDoubt,            // No restart ends that doubt.
-  kKeepRowsOfPool,       // It costs no row of a value that the pool has kept.
-  kAwaitUnreadDisk,      // A disk that cannot be read may still have last copies,
-  kAwaitBesideStandIn,   // even while another is used in its place.
-  kCheckDiskWriter,      // Only the disk of an awaited run ends that wait,
-  kSignNoStandIn,        // and no other gets such a label meanwhile.
-  kTellOfUnusedDisk,     // No heir looks for the disk of a run that had none.
-  kWriteOutBeforeGoing,  // An owner leaves its values to its disk only when they are all there,
-  kMovePinsAtShutdown,   // and its pins only if no other machine takes them.
-  kReadBackForOthers,    // No owner counts on a closed disk for a copy that was not read first.
-  kWriteInLaps,          // What has found no room on that disk is tried again.
+  kDoubtUnclosedDisk,      // After a roll call only an order reclaims a disk that was not closed,
+  kDoubtOldDisk,           // or not by the last run.
+  kKeepDoubt,              // No restart ends that doubt.
+  kKeepRowsOfPool,         // It costs no row of a value that the pool has kept.
+  kAwaitUnreadDisk,        // A disk that cannot be read may still have last copies,
+  kAwaitBesideStandIn,     // even while another is used in its place.
+  kCheckDiskWriter,        // Only the disk of an awaited run ends that wait,
+  kSignNoStandIn,          // and no other gets such a label meanwhile.
+  kTellOfUnusedDisk,       // No heir looks for the disk of a run that had none.
+  kCheckDiskMark,          // A disk with fewer syncs than the root has heard of is an old copy.
+  kEraseOnlyOwnFleets,     // A disk is erased only if its own fleet was outlived.
+  kSyncOnlyInPlace,        // A sync fails if the next run would not find the files.
+  kWriteOutBeforeGoing,    // An owner leaves its values to its disk only when they are all there,
+  kMovePinsAtShutdown,     // and its pins only if no other machine takes them.
+  kReadBackForOthers,      // No owner counts on a closed disk for a copy that was not read first.
+  kReadBackForAbsent,      // That is all that it shares with a holder which does not answer,
+  kNoteLateRepairs,        // but for what repair has brought that one since.
+  kDoubtRecordsAfterLoss,  // Without masters, no record counts that is older than a death.
+  kWriteInLaps,            // What has found no room on that disk is tried again.
   // What stops and repairs may cost the others.
   kExpectStoppedBack,  // Nothing is evicted for a spare copy of an owner that may be restarting.
   kCrowdOnlyToEnd,     // No drain fills pools with pins unless it can end.

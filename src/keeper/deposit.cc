@@ -1,6 +1,7 @@
 #include "keeper/deposit.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -46,7 +47,10 @@ Result<Deposit> Deposit::open(std::string path) {
 // Whoever can read the folder can feign a presence, so it only delays the start.
 bool Deposit::await_keeper() {
   const Time deadline = Clock::now() + kMillisecondsForAnswer * 1ms;
-  while (!connect() && is_present(path_) && Clock::now() < deadline) {
+  for (bool has_said = false; !connect() && is_present(path_) && Clock::now() < deadline;) {
+    if (!std::exchange(has_said, true)) {
+      spdlog::warn("waiting for the keeper, which runs but does not listen at {}", path_);
+    }
     std::this_thread::sleep_for(10ms);
   }
   return has_keeper();

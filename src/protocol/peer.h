@@ -91,6 +91,7 @@ struct Staying {
   Time asked_at;                // That of the question.
   std::vector<WriteId> values;  // Those of the question that I hold together with you.
   uint64_t withdrawals = 0;     // When this grows, I may no longer hold a value that I have named.
+  HintSince<Format::k12, bool> is_without_masters;
 };
 
 // From an owner that is about to close its disk: for which values might you count on that?
@@ -100,6 +101,7 @@ struct Closing {
   Incarnation sender{};
   std::vector<WriteId> good;  // Of your last answer, I have read these,
   std::vector<WriteId> bad;   // and lack these.
+  bool is_closed = false;     // I have closed it with every copy, and want no answer.
 };
 
 // Read these back, and ask again. If there are none, go ahead.
@@ -108,6 +110,7 @@ struct ReadBack {
 
   Incarnation sender{};
   std::vector<WriteId> values;
+  bool spares_none = false;  // I leave no value out for being on my own disk.
 };
 
 using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving,

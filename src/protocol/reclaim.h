@@ -18,11 +18,27 @@ enum class PoolId : uint64_t {};
 struct UnusedDisk {
   Incarnation writer{};  // This run or a later one has written its label.
   bool is_none = false;  // The pool has no disk.
-  // And that run closed it, so a label of its that is open is a copy's. The root may say only this.
-  bool was_closed = false;
 
   friend bool operator==(const UnusedDisk&, const UnusedDisk&) = default;
 };
+
+// How far a pool's disk has come. One that falls short of a mark which the disk has once reached is
+// an old copy of it.
+struct DiskMark {
+  Incarnation writer{};  // Of its label.
+  uint64_t syncs = 0;
+
+  friend auto operator<=>(const DiskMark&, const DiskMark&) = default;
+};
+
+// Stands for an owner's name, and so for all its runs.
+enum class NameDigest : uint64_t {};
+
+inline NameDigest name_digest(std::string_view name) {
+  return NameDigest{digest_of(name, DigestSecret{}).low};
+}
+
+inline constexpr size_t kMostReadFor = 64;
 
 // What an owner reports of its pool, until the root has committed it.
 struct PoolReport {
@@ -32,6 +48,9 @@ struct PoolReport {
   bool is_shutting_down = false;
   HintSince<Format::k12, bool> is_all_on_disk;
   HintSince<Format::k12, UnusedDisk> unused_disk;  // It counts only with `has_reclaimed`.
+  HintSince<Format::k12, DiskMark> disk_mark;      // At the latest sync that has covered a write.
+  HintSince<Format::k12, std::vector<NameDigest>> read_for;  // It comes with `is_all_on_disk`.
+  HintSince<Format::k12, bool> shares_unread;
 };
 
 // What the root has committed of a member's pool.
@@ -50,6 +69,12 @@ struct KeptPool {
   HintSince<Format::k12, bool> is_all_on_disk;
   // Of the first awaited run, or of the member itself once none is awaited.
   HintSince<Format::k12, UnusedDisk> unused_disk;
+  // The furthest of any run. Only heirs need it, so its rise counts as no change of the member.
+  HintSince<Format::k12, DiskMark> disk_mark;
+  // Before it closed its disk, it read back all that it shared with these owners' pools.
+  HintSince<Format::k12, std::vector<NameDigest>> read_for;
+  // Repair has since brought its pool a value that it shares with a disk which was so read for it.
+  HintSince<Format::k12, bool> shares_unread;
 };
 
 struct Claim {

@@ -40,7 +40,7 @@ owner::DiskContents DiskImage::contents() const {
       newest_first[written.sequence] = &written.row;
     }
   }
-  owner::DiskContents contents{label};
+  owner::DiskContents contents{.label = label, .syncs = syncs};
   for (const auto& [sequence, row] : newest_first) {
     contents.rows.push_back(*row);
   }

@@ -23,6 +23,7 @@ struct DiskImage {
 
   owner::DiskLabel label;
   owner::DiskLabel label_before;
+  uint64_t syncs = 0;
   std::map<owner::DiskRowId, Row> rows;
   std::vector<std::shared_ptr<const Bytes>> pages;  // Null until it is written.
 
@@ -30,7 +31,10 @@ struct DiskImage {
   Bytes bytes_of(const owner::DiskRow& row) const;
   bool is_intact(const owner::DiskRow& row) const;
 
-  void set_label(const owner::DiskLabel& next) { label_before = std::exchange(label, next); }
+  void set_label(const owner::DiskLabel& next) {
+    label_before = std::exchange(label, next);
+    ++syncs;
+  }
   void resize(uint32_t count);
   void damage_label();
   void flip_bit(uint32_t page, World& world);

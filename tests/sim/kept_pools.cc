@@ -66,37 +66,31 @@ void Nemesis::spoil_kept_pool() {
 // ---- Scenes in a fleet that has healed.
 
 void Simulation::restart_with_pools() {
-  const bool is_in_turn = world_.chance(0.5);
-  // An owner that lacks its disk leaves vacancies whenever it needs room, and those are repaired.
-  for (OwnerProcess& owner : owners_) {
-    if (is_in_turn && owner.drive() != nullptr && !owner.uses_its_disk()) {
-      mend_disk(cluster_, owner);
-      await([this] { return what_is_unhealed(); });
-    }
-  }
   await([this] {
     const auto is_known = [&](OwnerProcess& owner) {
       return oracle_.pool_of(owner.incarnation()) == owner.keeper().pool_id();
     };
     return std::ranges::all_of(owners_, is_known) ? "" : "the root does not know every pool";
   });
-  is_in_turn ? restart_owners_in_turn() : crash_all_owners();
+  world_.chance(0.5) ? restart_owners_in_turn() : crash_all_owners();
 }
 
 // Only a put that was under way may be left to a repair.
 void Simulation::restart_owners_in_turn() {
   std::set<WriteId> values;
   oracle_.for_each_record([&](const protocol::Record& record) { values.insert(record.value.id); });
+  std::set<std::pair<WriteId, Incarnation>> lost_rows;
   for (OwnerProcess& owner : owners_) {
     for (const owner::DiskCopy& copy : owner.core().copies().disk().by_row()) {
       // A drive that has lost the write of a row hides that until the index is next read.
       if (copy.is_saved() && oracle_.was_harmed_on_disk(owner.name(), copy.row.value) &&
           !owner.drive()->keeps(copy.row.value.id)) {
-        values.erase(copy.row.value.id);
+        lost_rows.emplace(copy.row.value.id, owner.incarnation());
       }
     }
   }
-  oracle_.forbid_repairs(values);
+  oracle_.forbid_repairs(values, lost_rows);
+  oracle_.expect_vacancies_from(owners_that_lack_disks(cluster_));
   set_traffic(true);
   for (OwnerProcess& owner : owners_) {
     world_.log("restarting " + owner.name() + " in its turn");

@@ -128,9 +128,16 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
              evict != nullptr && effect.record_changed) {
     world_.log(name_of(evict->key) + (effect.event ? " is vacated by " : " is handed back by ") +
                std::to_string(raw(evict->asker)));
+    if (effect.event && without_disks_.contains(identity_of(evict->asker).name)) {
+      vacated_.insert(record->value.id);
+    }
   } else if (effect.event == EventKind::kRepair) {
+    const WriteId value = record->value.id;
+    const bool is_due = effect.dismissed == protocol::kVacancy
+                            ? !vacated_.extract(value).empty()
+                            : lost_rows_.contains({value, effect.dismissed});
     world_.require(
-        !unmovable_.contains(record->value.id) || !group.state.roster().is_away(effect.dismissed),
+        is_due || !unmovable_.contains(value) || !group.state.roster().is_away(effect.dismissed),
         "a restart that was announced has moved " + name_of(*effect.key));
     ++world_.tally.repairs;
     check_holders(record->holders, group.state.roster());

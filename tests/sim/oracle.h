@@ -87,7 +87,17 @@ class Oracle {
   }
 
   protocol::PoolId pool_of(Incarnation owner) const;  // By the root's latest word.
-  void forbid_repairs(std::set<WriteId> values) { unmovable_ = std::move(values); }
+  // But for the places of those holders, and for vacancies that were expected.
+  void forbid_repairs(std::set<WriteId> values,
+                      std::set<std::pair<WriteId, Incarnation>> lost = {}) {
+    unmovable_ = std::move(values);
+    lost_rows_ = std::move(lost);
+  }
+  void expect_vacancies_from(std::set<std::string> owners) {
+    without_disks_ = std::move(owners);
+    vacated_.clear();
+  }
+  bool was_vacated_without_disk(WriteId value) const { return vacated_.contains(value); }
   void forbid_losses(std::set<WriteId> values) { lasting_ = std::move(values); }
 
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
@@ -171,6 +181,9 @@ class Oracle {
   std::map<Incarnation, protocol::OwnerIdentity> identities_;
   std::map<Incarnation, protocol::PoolId> pools_;
   std::set<WriteId> unmovable_;
+  std::set<std::pair<WriteId, Incarnation>> lost_rows_;
+  std::set<std::string> without_disks_;
+  std::multiset<WriteId> vacated_;  // By those, and not repaired since.
   std::set<WriteId> lasting_;
   std::set<Member> removed_;
   std::map<Incarnation, LogIndex> fences_;

@@ -254,6 +254,7 @@ void OwnerDrive::end(DiskOpId id, DiskResult result) {
     owner::DiskCompletion completion{id, result};
     if (id == sync_) {
       sync_.reset();
+      completion.syncs = durable_.syncs;
       has_synced_ |= result == DiskResult::kDone;
     } else if (const Operation operation = under_way_.extract(id).mapped();
                result == DiskResult::kDone) {

@@ -397,6 +397,9 @@ void Simulation::log_the_masters() const {
     const consensus::NodeStatus node = master->node_status();
     world_.log(fmt::format("{} is {:x}, awaits {}, and asks to give up {}", master->name(),
                            raw(master->id()), list(node.awaited), list(node.to_give_up)));
+    for (const std::string& owner : node.awaited_owners) {
+      world_.log("  its roll call awaits " + owner);
+    }
     for (const protocol::ReplicaStatus& replica : master->status().groups) {
       world_.log(fmt::format("  group {}: {}, term {}, applied {} of {}, voters {} and then {}{}{}",
                              raw(replica.group), replica.has_leader ? "led" : "stopped",

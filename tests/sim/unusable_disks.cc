@@ -51,6 +51,16 @@ bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner) {
   return is_needed;
 }
 
+std::set<std::string> owners_that_lack_disks(const Cluster& cluster) {
+  std::set<std::string> names;
+  for (const OwnerProcess* owner : cluster.owners) {
+    if (owner->drive() != nullptr && !owner->uses_its_disk()) {
+      names.insert(owner->name());
+    }
+  }
+  return names;
+}
+
 void mend_disk(Cluster& cluster, OwnerProcess& owner) {
   cluster.world.log("mending the disk of " + owner.name());
   const owner::DiskLabel& label = owner.drive()->image().label;

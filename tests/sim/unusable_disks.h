@@ -10,5 +10,6 @@ namespace poolkv::sim {
 bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner);
 // Restarts it, with --fresh only if the disk is not the one that it had.
 void mend_disk(Cluster& cluster, OwnerProcess& owner);
+std::set<std::string> owners_that_lack_disks(const Cluster& cluster);
 
 }  // namespace poolkv::sim

@@ -18,14 +18,7 @@ constexpr int kMostSlowdown = 3;
 }  // namespace
 
 void Simulation::lose_a_zone() {
-  // A disk that is still out of use would be a second fault. Its owner leaves values to the other
-  // holders' disks, and if those are all in the lost zone, a get must wait for them.
-  for (OwnerProcess& owner : owners_) {
-    if (owner.drive() != nullptr && !owner.uses_its_disk()) {
-      mend_disk(cluster_, owner);
-      await([this] { return what_is_unhealed(); });
-    }
-  }
+  oracle_.expect_vacancies_from(owners_that_lack_disks(cluster_));
   await([this] { return what_shares_a_zone(); });
   const std::string zone = owners_[world_.random.below(owners_.size())].zone();
   const Duration calm = p99_outside(zone);
@@ -88,10 +81,23 @@ Duration Simulation::p99_outside(const std::string& zone) {
       others.push_back(&worker);
     }
   }
+  // An owner that lacks its disk leaves values to holders that the masters still call live. A get
+  // of those must wait, since silence ends no value.
+  const auto was_left_to_lost_zone = [&](const protocol::Record& record) {
+    const auto serves = [&](Incarnation holder) {
+      const OwnerProcess* owner = running_as(holder);
+      return owner != nullptr && !owner->is_paused();
+    };
+    return oracle_.was_vacated_without_disk(record.value.id) &&
+           std::ranges::none_of(protocol::named(record.holders), serves);
+  };
   for (const Duration end = world_.now() + kSpan; world_.now() < end && world_.failure().empty();) {
     std::vector<Digest> saved;
-    oracle_.for_each_record(
-        [&](const protocol::Record& record) { saved.push_back(record.value.key); });
+    oracle_.for_each_record([&](const protocol::Record& record) {
+      if (!was_left_to_lost_zone(record)) {
+        saved.push_back(record.value.key);
+      }
+    });
     Worker& worker = *others[world_.random.below(others.size())];
     const bool is_free = worker.is_idle() && worker.is_attached();
     if (is_free && (saved.empty() || world_.chance(kSavesPerRead))) {

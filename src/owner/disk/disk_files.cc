@@ -9,6 +9,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "base/sabotage.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
@@ -235,7 +236,7 @@ Result<> DiskFiles::sync(DiskFile file) {
   if (!synced) {  // The cache would still give what the drive has lost.
     posix_fadvise(descriptor(file), 0, 0, POSIX_FADV_DONTNEED);
   }
-  return synced ? check_in_place(file) : synced;
+  return synced && enforced(Safeguard::kSyncOnlyInPlace) ? check_in_place(file) : synced;
 }
 
 Result<> DiskFiles::check_in_place(DiskFile file) {

@@ -1,5 +1,6 @@
 #include "owner/disk/disk_index.h"
 
+#include "base/sabotage.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
@@ -52,7 +53,7 @@ Result<DiskContents> DiskIndex::load(DiskChannel& disk) {
   newest_copy_ = chosen->copy;
 
   std::ranges::sort(*rows, std::greater(), &IndexRow::sequence);
-  DiskContents contents{chosen->header.label};
+  DiskContents contents{.label = chosen->header.label, .syncs = header_sequence_};
   contents.rows.reserve(rows->size());
   for (IndexRow& indexed : *rows) {
     contents.rows.push_back(std::move(indexed.row));
@@ -66,7 +67,8 @@ Result<DiskContents> DiskIndex::load(DiskChannel& disk) {
 bool DiskIndex::is_of(DiskChannel& disk, protocol::FleetId fleet) const {
   const Result<> read = disk.read(DiskFile::kIndex, {kBothHeaders});
   const Result<ChosenHeader> chosen = read ? choose_header(disk.buffer()) : read.error();
-  return chosen && chosen->header.owner == owner_ && chosen->header.label.fleet == fleet;
+  return chosen && chosen->header.owner == owner_ &&
+         (chosen->header.label.fleet == fleet || !enforced(Safeguard::kEraseOnlyOwnFleets));
 }
 
 Result<> DiskIndex::erase(DiskChannel& disk) {

@@ -16,7 +16,7 @@ class DiskIndex {
  public:
   DiskIndex(std::string owner, uint32_t pages) : owner_(std::move(owner)), pages_(pages) {}
 
-  // These five are for one thread. An error says why the owner must do without the disk.
+  // These six are for one thread. An error says why the owner must do without the disk.
   Result<DiskContents> load(DiskChannel& disk);
   // Whether `load` has failed because the disk is now too small for its rows.
   bool would_lose_rows() const { return would_lose_rows_; }
@@ -25,6 +25,7 @@ class DiskIndex {
   Result<> erase(DiskChannel& disk);
   // Makes the changes so far durable, and then the label.
   Result<> sync(DiskChannel& disk, const DiskLabel& label);
+  uint64_t syncs() const { return header_sequence_; }
 
   // The rest is for any thread. These two do not wait for the disk.
   void set(const DiskRow& row);

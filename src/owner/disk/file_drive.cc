@@ -138,7 +138,7 @@ void FileDrive::keep_index(DiskChannel& disk) {
     if (work->sync) {
       const auto& [id, label] = *work->sync;
       const bool is_done = succeeded(sync_files(disk, label));
-      complete({{id, is_done ? DiskResult::kDone : DiskResult::kFailed}});
+      complete({{id, is_done ? DiskResult::kDone : DiskResult::kFailed, {}, index_.syncs()}});
     }
   }
 }

@@ -6,15 +6,10 @@ import signal
 import pytest
 
 from harness import KIB, payload, put_eventually, wait_until
-from known_bugs import known_bug, promise
-from reboots import Start, boot, shut_down, start_with_disks
-
-TRIGGERS = ["paused", "restarted"]
+from reboots import Start, boot, contents, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize(
-    "trigger", ["none", *(pytest.param(one, marks=known_bug(683)) for one in TRIGGERS)]
-)
+@pytest.mark.parametrize("trigger", ["none", "paused", "restarted"])
 def test_an_owner_with_a_bad_disk_goes_after_the_others(start_cluster: Start, trigger: str) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", flags="--drain-timeout 3s")
     bad, sound = fleet.owners
@@ -38,7 +33,9 @@ def test_an_owner_with_a_bad_disk_goes_after_the_others(start_cluster: Start, tr
             assert store.get("0", timeout=30)
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        wait_until(lambda: not bad.is_running(), "it has gone", 25)
     finally:
         bad.kill()
+    boot([sound])
+    values = {f"{number}": payload(number, 64 * KIB) for number in range(8)}
+    assert contents(sound, values) == values

@@ -6,12 +6,14 @@ import signal
 import pytest
 
 from harness import put_eventually, wait_until
-from known_bugs import known_bug, promise
-from reboots import Start, boot, shut_down, start_with_disks
+from reboots import Start, boot, contents, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("masters_go", [False, pytest.param(True, marks=known_bug(684))])
-def test_a_host_with_a_bad_disk_powers_off(start_cluster: Start, masters_go: bool) -> None:
+@pytest.mark.parametrize("masters_go", [False, True])
+@pytest.mark.parametrize("order", ["last", "third"])
+def test_a_host_with_a_bad_disk_powers_off(
+    start_cluster: Start, masters_go: bool, order: str
+) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", 5, 3, "--drain-timeout 2s")
     bad = fleet.owners[4]
     shut_down([bad])
@@ -24,10 +26,13 @@ def test_a_host_with_a_bad_disk_powers_off(start_cluster: Start, masters_go: boo
     for host in range(2):
         shut_down([fleet.owners[host]])
         shut_down([fleet.masters[host]] if masters_go else [])
-    shut_down(fleet.owners[2:4])
+    shut_down(fleet.owners[2:4] if order == "last" else [])
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        wait_until(lambda: not bad.is_running(), "it has gone", 25)
     finally:
         bad.kill()
+    shut_down(fleet.owners[2:4] if order == "third" else [])
+    boot((fleet.masters[:2] if masters_go else []) + fleet.owners[:4])
+    values = {f"{number}": b"value" for number in range(20)}
+    assert contents(fleet.owners[0], values) == values

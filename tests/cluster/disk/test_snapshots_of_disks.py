@@ -6,11 +6,10 @@ import time
 import pytest
 
 from harness import metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
-from reboots import Start, boot, contents, shut_down, start_with_disks
+from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("run", ["earlier", "last", pytest.param("crashed", marks=known_bug(682))])
+@pytest.mark.parametrize("run", ["earlier", "last", "crashed"])
 def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -> None:
     fleet = start_with_disks(start_cluster, "16MiB")
     for owner in fleet.owners:
@@ -24,8 +23,7 @@ def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -
         put_eventually(store, "later", b"saved", pin=True)
     if run == "crashed":
         time.sleep(3)  # The pin is written and synced.
-        for node in (*fleet.keepers, *fleet.owners):
-            node.kill()
+        cut_power(fleet, fleet.owners)
         for keeper in fleet.keepers:
             keeper.restart()
     else:
@@ -43,5 +41,22 @@ def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -
         shutil.move(f"{owner.disk}.real", owner.disk)
     boot(fleet.owners)
     fleet.tool("wait")
-    with promise():
-        assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}
+    assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}
+
+
+def test_a_closed_disk_with_a_damaged_header_is_taken_for_no_snapshot(start_cluster: Start) -> None:
+    """Bug 730. A pin has rotted on both disks, so a wait for better ones would never end."""
+    fleet = start_with_disks(start_cluster, "16MiB")
+    with fleet.owners[0].connect() as store:
+        put_eventually(store, "sound", b"saved", pin=True)
+        put_eventually(store, "rotten", b"will rot", pin=True)
+    shut_down(fleet.owners)
+    for owner in fleet.owners:
+        with (owner.disk / "poolkv.index").open("r+b") as index:
+            index.write(b"damaged!")
+        with (owner.disk / "poolkv.values").open("r+b") as values:
+            values.seek(values.read().index(b"will rot"))
+            values.write(b"has gone")
+    boot(fleet.owners)
+    fleet.tool("wait")
+    assert contents(fleet.owners[1], ["sound", "rotten"]) == {"sound": b"saved", "rotten": None}

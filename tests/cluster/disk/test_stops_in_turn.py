@@ -61,3 +61,14 @@ def test_hosts_power_off_though_their_masters_go_too(start_cluster: Start, hosts
     shut_down(fleet.owners[2:])
     boot(fleet.masters[:2] + fleet.owners)
     assert not missing(fleet, values)
+
+
+def test_each_host_powers_off_before_the_next_is_told_to(start_cluster: Start) -> None:
+    """Bug 706. From the third on there is no quorum, and the others still run."""
+    fleet = start_with_disks(start_cluster, "128MiB", 5, 3, "--drain-timeout 2s")
+    values = stock(fleet, pins=20, others=20)
+    for host, owner in enumerate(fleet.owners):
+        shut_down([owner])
+        shut_down(fleet.masters[host : host + 1])
+    boot(fleet.masters + fleet.owners)
+    assert not missing(fleet, values)

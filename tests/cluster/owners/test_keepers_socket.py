@@ -1,6 +1,5 @@
 """An owner finds its keeper only by a path, which somebody may delete."""
 
-import time
 from pathlib import Path
 
 from harness import metric, put_eventually, wait_until
@@ -18,5 +17,8 @@ def test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing(start_clust
         Path(fleet.keepers[0].socket).unlink()
         owner.crash()
         owner.restart()
-        time.sleep(2)  # Long enough to look for its keeper, and to begin without one.
+        wait_until(
+            lambda: "waiting for the keeper" in owner.log() or owner.is_ready(),
+            "it has missed its keeper's socket",
+        )
     assert contents(owner, ["key"]) == {"key": b"value"}

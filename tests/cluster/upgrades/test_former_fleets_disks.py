@@ -1,5 +1,6 @@
-"""Owners that came over under 0.2 still count at a roll call after the upgrade (bug 544)."""
+"""Owners count at a roll call, though the root has not heard of their disks' fleet (bug 544)."""
 
+import os
 import shutil
 from functools import partial
 
@@ -39,4 +40,26 @@ def test_an_upgraded_fleet_starts_though_owners_have_former_disks(
             owner.argv += ["--state-dir", str(fleet.dir / "empty")]
     boot(nodes)
 
+    wait_until(master.is_ready, "the master serves")
+
+
+def test_a_fleet_starts_though_former_disks_open_only_now(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB")
+    master = fleet.masters[0]
+    nodes = [master, *fleet.owners]
+    shut_down(fleet.owners)
+    shut_down([master])
+    shutil.rmtree(master.data_dir)
+    output_of(*master.argv, "--format")
+    for owner in fleet.owners:
+        os.link(owner.disk / "poolkv.index", owner.disk / "link")  # No owner opens such a file.
+    boot(nodes)
+    for owner in fleet.owners:
+        fleet.tool("wait", owner.name)
+
+    shut_down(fleet.owners)
+    shut_down([master])
+    for owner in fleet.owners:
+        (owner.disk / "link").unlink()
+    boot(nodes)
     wait_until(master.is_ready, "the master serves")

@@ -246,6 +246,48 @@ TEST_F(DiskRestarts, OldCopiesOfTheDisksGiveWhatTheyHaveAndEndNoWait) {
   EXPECT_EQ(count_readable(), 8);
 }
 
+TEST_F(DiskRestarts, CopiesFromRunsThatCrashedEndNoWaitHoweverLongTheyAreUsed) {
+  put_more(4);
+  const std::array old{rig_.drive(0), rig_.drive(1)};
+  put_more(4);
+  rig_.pass(1s);
+  const std::array own{rig_.drive(0), rig_.drive(1)};
+
+  boot_on(old);
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  boot_on({rig_.drive(0), rig_.drive(1)});  // By now they have had more syncs than the real ones.
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  EXPECT_EQ(count_readable(), 4);
+
+  boot_on(own);
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  EXPECT_EQ(count_readable(), 8);
+}
+
+TEST_F(DiskRestarts, CopiesThatLackNoWriteAreAsGoodAsTheDisks) {
+  put_more(4);
+  write_nothing_more();
+  put_more(4);  // These end with the pools, so no repair can end a wait.
+  const std::array copies{rig_.drive(0), rig_.drive(1)};
+  rig_.pass(5s);
+  boot_on(copies);
+  EXPECT_TRUE(finishes(0) && finishes(1));
+}
+
+TEST_F(DiskRestarts, TheMarksOfDisksAreNoNewsToAnyOwner) {
+  put_more(1);
+  const auto seen = [&] {
+    return std::pair(rig_.master().status(rig_.now()).version,
+                     rig_.owner(0).links().observed_commits().at(raw(kRootGroup)).term_span.last);
+  };
+  const auto before = seen();
+  const protocol::DiskMark mark = *status(0).member.pool->disk_mark;
+  put_more(1);
+  rig_.pass(1s);
+  EXPECT_GT(*status(0).member.pool->disk_mark, mark);
+  EXPECT_EQ(seen(), before);
+}
+
 TEST_F(DiskRestarts, RepairFillsAStandInWhileTheOldDiskIsAwaited) {
   put_more(2 * kInAPool);
   ASSERT_TRUE(goes(0));

@@ -14,7 +14,7 @@ bool MemoryDrive::work_for(owner::Owner& core, Time now) {
     return false;
   }
   if (std::exchange(is_opening_, false)) {
-    const owner::DiskContents contents{label_, {rows_.rbegin(), rows_.rend()}};
+    const owner::DiskContents contents{label_, {rows_.rbegin(), rows_.rend()}, syncs_};
     core.on_disk_opened(is_unusable_ ? std::nullopt : std::optional(contents), now);
   }
   std::vector<Operation> due;
@@ -22,7 +22,8 @@ bool MemoryDrive::work_for(owner::Owner& core, Time now) {
                               std::back_inserter(due), is_held);
   for (const Operation& operation : due) {
     const bool fails = fails_ || (is_full_ && operation.is_write);
-    core.on_disk_done({operation.id, fails ? DiskResult::kFailed : operation.run()}, now);
+    core.on_disk_done({operation.id, fails ? DiskResult::kFailed : operation.run(), {}, syncs_},
+                      now);
   }
   return true;
 }
@@ -82,6 +83,7 @@ void MemoryDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
       return DiskResult::kFailed;
     }
     label_ = label;
+    ++syncs_;
     return DiskResult::kDone;
   };
   under_way_.push_back({id, /*uses_pool=*/false, run, /*is_write=*/false, /*is_sync=*/true});

@@ -55,6 +55,7 @@ class MemoryDrive : public owner::Drive {
   std::vector<WriteId> values_by_page_;
   std::vector<owner::DiskRow> rows_;
   owner::DiskLabel label_;
+  uint64_t syncs_ = 0;
   std::vector<Operation> under_way_;
   WriteId unreadable_;
   bool is_opening_ = false;

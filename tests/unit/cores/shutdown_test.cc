@@ -65,6 +65,16 @@ class HardStops : public testing::Test {
     });
   }
 
+  void lose_masters(size_t host) {
+    rig_.set_latency(host, 1h);
+    rig_.owner(host).on_link_down(LinkId{1}, rig_.now());
+  }
+
+  void send_away(size_t host) {
+    ASSERT_TRUE(rig_.owner(host).announce_restart(rig_.now()));
+    ASSERT_TRUE(within(2s, [&] { return rig_.owner(host).may_stop_for_restart(rig_.now()); }));
+  }
+
   void stop_both() {
     rig_.owner(0).leave();
     rig_.owner(1).leave();
@@ -248,6 +258,107 @@ TEST_F(HardStops, AnOwnerWithABadDiskDoesNotCountOnOneThatWentUnwritten) {
   rig_.drive(1).set_failing(true);
   ASSERT_TRUE(goes(0, 15s));
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
+}
+
+TEST_F(HardStopsWithKeepers, AnHeirCountsOnWhatWasReadBackForItsPredecessor) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  ASSERT_TRUE(goes(0));
+  rig_.restart(1, {});
+  rig_.pass(1s);
+  EXPECT_TRUE(goes(1, 15s));
+}
+
+TEST_F(HardStopsWithKeepers, AllIsReadBackForAHolderThatIsAway) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  send_away(1);
+  rig_.owner(0).set_scrub_rate(0);
+  rig_.drive(0).damage(rig_.drive(0).row_of(key(1))->value.id);
+  const auto written = [&] { return rig_.owner(0).report(rig_.now()).disk->written_bytes; };
+  const uint64_t before = written();
+  ASSERT_TRUE(goes(0));
+  EXPECT_EQ(written(), before + kSize);
+  rig_.restart(1, {});
+  rig_.pass(1s);
+  EXPECT_TRUE(goes(1, 15s));
+}
+
+TEST_F(HardStopsWithKeepers, AnHeirStaysIfSomeCopyCouldNotBeReadBack) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  send_away(1);
+  rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
+  ASSERT_TRUE(goes(0));
+  rig_.restart(1, {});
+  rig_.pass(1s);
+  EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
+}
+
+class HardStopsAmongThreeKeepers : public HardStops {
+ protected:
+  HardStopsAmongThreeKeepers() : HardStops(3, /*has_keepers=*/true) {}
+};
+
+TEST_F(HardStopsAmongThreeKeepers, NoReadBackCoversWhatRepairBringsLater) {
+  put_more(16);
+  rig_.drive(2).set_failing(true);
+  send_away(2);
+  ASSERT_TRUE(goes(0, 30s, /*is_overdue=*/true));
+  rig_.restart(2, {});
+  rig_.pass(1s);
+  rig_.give({protocol::Action::kDrainOwner,
+             rig_.master().status(rig_.now()).owners.at(1).member.identity.name});
+  rig_.pass(1s);
+  ASSERT_TRUE(goes(1, 30s));
+  rig_.pass(500ms);
+  rig_.restart(2, {});
+  rig_.pass(1s);
+  EXPECT_FALSE(goes(2, 30s, /*is_overdue=*/true));
+}
+
+TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  lose_masters(0);
+  lose_masters(1);
+  ASSERT_TRUE(goes(0));
+  EXPECT_TRUE(goes(1, 5s, /*is_overdue=*/true));
+}
+
+TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskStaysForACopyThatWasNotRead) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  lose_masters(0);
+  lose_masters(1);
+  rig_.owner(0).set_scrub_rate(0);
+  rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
+  ASSERT_TRUE(goes(0));
+  EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
+  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(), 1);
+}
+
+TEST_F(HardStopsAmongThree, WithoutMastersNoRecordCountsThatIsOlderThanADeath) {
+  rig_.drive(0).set_failing(true);
+  rig_.pass(2s);
+  const size_t bystander = rig_.owner(1).report(rig_.now()).saved_bytes == 0 ? 1 : 2;
+  rig_.restart(bystander);
+  ASSERT_TRUE(within(1s, [&] { return rig_.owner(0).fleet().fences() > 0; }));
+  for (const size_t host : {0, 1, 2}) {
+    lose_masters(host);
+  }
+  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+  EXPECT_TRUE(rig_.owner(0).graceful_stop().can_nobody_take());
+}
+
+TEST_F(HardStopsAmongThree, PinsAreLeftToADiskOnlyOnceNoOwnerHasMasters) {
+  put_more(4, /*pin=*/true);
+  lose_masters(0);
+  lose_masters(1);
+  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+  lose_masters(2);
+  EXPECT_FALSE(goes(0));
+  EXPECT_TRUE(goes(0, 5s, /*is_overdue=*/true));
 }
 
 TEST_F(HardStopsAmongThree, NothingIsDrainedFromADiskThatIsOnlySlow) {

@@ -1,3 +1,13 @@
 poolkv_test(disk_test SOURCES file_drive_test.cc files_test.cc index_test.cc main.cc scratch_drive.cc
                               witness_files_test.cc
             LIBRARIES poolkv_owner_disk)
+
+if(POOLKV_SABOTAGE)
+  set(safeguards erase-only-own-fleets sync-only-in-place)
+  set(tests FilesOfADisk.AreErasedOnly* FilesOfADisk.AreNotSynced*)
+  foreach(safeguard test IN ZIP_LISTS safeguards tests)
+    add_test(NAME disk_without_${safeguard} COMMAND disk_test --gtest_filter=${test})
+    set_tests_properties(disk_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+endif()

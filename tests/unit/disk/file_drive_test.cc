@@ -59,7 +59,9 @@ TEST_F(ValuesOnDisk, AreToldFromOthersWithTheSameChecksum) {
   for (const Extent place : places) {
     const MutableByteSpan bytes = pool_bytes(place);
     copy_bytes(encode(crc32c(bytes.first(996))), &bytes[996]);
-    EXPECT_EQ(write(rows.emplace_back(row_of(0, place, {{0, 1}})), place), DiskResult::kDone);
+    DiskRow& row = rows.emplace_back(row_of(0, place, {{0, 1}}));
+    row.value.checksum.ieee = {};  // Only the disk's hash can tell them apart.
+    EXPECT_EQ(write(row, place), DiskResult::kDone);
   }
   ASSERT_EQ(rows[0].value.checksum.castagnoli, rows[1].value.checksum.castagnoli);
   EXPECT_EQ(read(rows[0]), DiskResult::kMismatch);

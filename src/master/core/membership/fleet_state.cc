@@ -59,8 +59,12 @@ void FleetState::raise_format(Format of_entry) {
 
 RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   const std::lock_guard lock(mutex_);
-  facts_.version = index;
   RootEffect effect;
+  if (const auto* disk = std::get_if<MarkDisk>(&command)) {
+    carry_out(*disk, effect);
+    return effect;
+  }
+  facts_.version = index;
   std::visit([&](const auto& body) { carry_out(body, effect); }, command);
   if (effect.fenced) {
     ++facts_.events;
@@ -207,6 +211,13 @@ void FleetState::carry_out(const NoteFormerFleet& note, RootEffect& /*effect*/) 
     former.erase(former.begin());
   }
   former.push_back(note.fleet);
+}
+
+void FleetState::carry_out(const MarkDisk& disk, RootEffect& /*effect*/) {
+  if (const auto found = positions_.find(disk.mark.writer); found != positions_.end()) {
+    protocol::KeptPool& pool = *facts_.members[found->second].pool;
+    pool.disk_mark = std::max(*pool.disk_mark, disk.mark);
+  }
 }
 
 void FleetState::carry_out(const SetPool& set, RootEffect& /*effect*/) {

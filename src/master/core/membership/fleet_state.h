@@ -68,10 +68,18 @@ struct NoteFormerFleet {
   protocol::FleetId fleet{};
 };
 
+// Every disk that is being written has one each second. So it leaves the version as it is, and no
+// owner or shard hears of it.
+struct MarkDisk {
+  static constexpr Format kSince = Format::k12;
+
+  protocol::DiskMark mark;
+};
+
 // A log entry is a batch of these.
-using RootCommand =
-    std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth, protocol::Order,
-                 SucceedMaster, Seal, SetPool, protocol::NamespaceRequest, NoteFormerFleet, Salt>;
+using RootCommand = std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth,
+                                 protocol::Order, SucceedMaster, Seal, SetPool,
+                                 protocol::NamespaceRequest, NoteFormerFleet, Salt, MarkDisk>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -152,6 +160,7 @@ class FleetState {
   void carry_out(const protocol::Register& request, RootEffect& effect);
   void carry_out(const SetHealth& health, RootEffect& effect);
   void carry_out(const NoteFormerFleet& note, RootEffect& effect);
+  void carry_out(const MarkDisk& disk, RootEffect& effect);
   void carry_out(const SetPool& set, RootEffect& effect);
   void carry_out(const protocol::Order& order, RootEffect& effect);
   void carry_out(const SucceedMaster& succession, RootEffect& effect);

@@ -17,20 +17,24 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
     return {.id = pool, .last_id = pool};
   }
   std::vector<Incarnation> awaited = predecessor.pool->awaited;
-  protocol::UnusedDisk disk = *predecessor.pool->unused_disk;
-  disk.was_closed |= awaited.empty() && *predecessor.pool->is_all_on_disk;
   // The first has all that was never reclaimed, and the latest have what was reclaimed first.
   if (awaited.size() == kMostAwaitedRuns) {
     awaited.erase(awaited.begin() + 1);
   }
   awaited.push_back(predecessor.incarnation);
-  return {.id = pool, .awaited = std::move(awaited), .last_id = pool, .unused_disk = disk};
+  return {.id = pool,
+          .awaited = std::move(awaited),
+          .last_id = pool,
+          .unused_disk = predecessor.pool->unused_disk,
+          .disk_mark = predecessor.pool->disk_mark,
+          .shares_unread = predecessor.pool->shares_unread};
 }
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {
   return report.id != pool.id || report.is_restarting != pool.is_restarting ||
          report.is_shutting_down != pool.is_shutting_down ||
          report.is_all_on_disk != pool.is_all_on_disk ||
+         report.shares_unread != pool.shares_unread ||
          (report.has_reclaimed &&
           (!pool.awaited.empty() || *report.unused_disk != *pool.unused_disk));
 }
@@ -41,6 +45,10 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   pool.is_restarting = report.is_restarting;
   pool.is_shutting_down = report.is_shutting_down;
   pool.is_all_on_disk = report.is_all_on_disk;
+  pool.read_for = report.read_for;
+  pool.read_for->resize(std::min(pool.read_for->size(), protocol::kMostReadFor));
+  pool.shares_unread = report.shares_unread;
+  pool.disk_mark = std::max(*pool.disk_mark, *report.disk_mark);
   if (report.has_reclaimed) {
     pool.awaited.clear();
     pool.unused_disk = report.unused_disk;

@@ -281,6 +281,9 @@ void Root::poll(Time now) {
     review_health(now);
     review_masters();
   }
+  if (leader_->proposals.are_all_applied() && leader_->disk_marks.due(now)) {
+    mark_disks();
+  }
   if (leader_->retention.is_due(now)) {
     leader_->retention.replan(evictable_bytes(), now);
   }
@@ -340,6 +343,19 @@ void Root::review_pool(const Member& member, Watch& watch, Time now) {
       leader_->proposals.format() >= SetPool::kSince && now >= watch.pool_proposed_until) {
     watch.pool_proposed_until = now + protocol::kRenewalInterval;
     leader_->proposals.add(SetPool{member.incarnation, *report.pool});
+  }
+}
+
+void Root::mark_disks() {
+  if (leader_->proposals.format() < MarkDisk::kSince) {
+    return;
+  }
+  for (const auto& [owner, watch] : leader_->watches) {
+    const protocol::DiskMark mark = *watch.heartbeat.report.pool->disk_mark;
+    if (const Member* member = context_.fleet.find(owner);
+        member != nullptr && mark.writer == owner && mark > *member->pool->disk_mark) {
+      leader_->proposals.add(MarkDisk{mark});
+    }
   }
 }
 
@@ -416,7 +432,10 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
   POOLKV_CHECK(understood);
   if (leader_) {
     leader_->proposals.on_applied(entry.size());
-    leader_->term_span.go_on(leader_->term, index, entry);
+    // No owner witnesses a mere MarkDisk, so no backup of the root is outdated for lack of one.
+    if (context_.fleet.facts().version == index || leader_->term_span.term != leader_->term) {
+      leader_->term_span.go_on(leader_->term, index, entry);
+    }
   }
 }
 

@@ -78,12 +78,14 @@ class Root : public consensus::StateMachine {
     LogIndex sized{};   // The version at which it last counted the owners.
     bool is_finishing_upgrade = false;
     Ticker reviews{50ms};
+    Ticker disk_marks{500ms};
     TermSpan term_span;
   };
 
   bool believes(const RelayedRoster& relayed_roster) const;
   void review_health(Time now);
   void review_pool(const protocol::Member& member, Watch& watch, Time now);
+  void mark_disks();
   void review_masters();
   void review_leaders();
   ShardMap wanted_map() const;

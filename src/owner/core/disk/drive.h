@@ -69,6 +69,7 @@ struct DiskContents {
   // The most lately written first. Each is whole and lies within the disk, but is only a hint: it
   // may be stale, share a value or pages with another, or name pages that were never written.
   std::vector<DiskRow> rows;
+  uint64_t syncs = 0;  // It rises with each label that is written, across runs.
 };
 
 enum class DiskOpId : uint64_t {};
@@ -82,7 +83,8 @@ enum class DiskResult : uint8_t {
 struct DiskCompletion {
   DiskOpId id{};
   DiskResult result = DiskResult::kDone;
-  DiskHash hash;  // Of a write that is done. Reads of that row must bring it.
+  DiskHash hash;       // Of a write that is done. Reads of that row must bring it.
+  uint64_t syncs = 0;  // Of a sync that is done: no later `DiskContents` have fewer.
 };
 
 // No call waits for the disk or calls the core back. The core never has two operations under way on

@@ -20,14 +20,21 @@ void MasterRuns::on_answer(LinkId link, const protocol::CheckInReply& reply, boo
     master = {*reply.run, link, reply.standings};
   }
   master.is_suspect = is_suspect;
+  master.link = link;
 }
 
 void MasterRuns::on_link_down(LinkId link) {
   for (auto& [disk, master] : masters_) {
     if (master.link == link) {
       master.standings.clear();
+      master.link = {};
     }
   }
+}
+
+size_t MasterRuns::linked() const {
+  return std::ranges::count_if(masters_,
+                               [](const auto& entry) { return entry.second.link != LinkId{}; });
 }
 
 std::vector<protocol::MasterRun> MasterRuns::latest(

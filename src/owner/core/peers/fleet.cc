@@ -74,6 +74,7 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   if (!update.changed.empty()) {
     list_live_owners();
   }
+  note_epochs_after_loss();
   check_own_place();
 }
 
@@ -149,6 +150,28 @@ const Member* Fleet::find(Incarnation owner) const {
 bool Fleet::knows_every_fence(const Digest& key) const {
   const GroupId shard = context_.shard_of(key);
   return links_.has_lease(shard, context_.now) && links_.roster(shard) <= version_;
+}
+
+bool Fleet::is_without_masters() const {
+  return context_.format >= Format::k12 && 2 * links_.runs().linked() <= masters_.size() &&
+         links_.unleased_shards(context_.now).size() == context_.settings.shards;
+}
+
+bool Fleet::is_later_than_losses(const Digest& key, Epoch grant) const {
+  const auto first = epochs_after_loss_.find(context_.shard_of(key));
+  return (!lost_owner_at_ && grant != Epoch{} &&
+          (first == epochs_after_loss_.end() || grant >= first->second)) ||
+         !enforced(Safeguard::kDoubtRecordsAfterLoss);
+}
+
+void Fleet::note_epochs_after_loss() {
+  if (lost_owner_at_ &&
+      links_.has_every_lease(std::max(context_.now, *lost_owner_at_ + protocol::kServingLease))) {
+    lost_owner_at_.reset();
+    for (GroupId shard{1}; raw(shard) <= context_.settings.shards; shard = successor(shard)) {
+      epochs_after_loss_[shard] = links_.epoch(shard);
+    }
+  }
 }
 
 bool Fleet::is_live(Incarnation owner) const {
@@ -230,6 +253,11 @@ void Fleet::warm_links() {
 void Fleet::take_member(const Member& member) {
   const Incarnation previous = std::exchange(latest_[member.identity.name], member.incarnation);
   newest_ = std::max(newest_, member.incarnation);
+  const bool is_gone = member.incarnation != previous || member.state == OwnerState::kRemoved;
+  const bool falls_silent = member.state == OwnerState::kSilent && !member.pool->is_shutting_down;
+  if (is_present(previous) && (is_gone || falls_silent)) {
+    lost_owner_at_ = context_.now;
+  }
   const bool was_member = members_.erase(previous) > 0;
   suspects_.erase(previous);
   if (member.state != OwnerState::kRemoved) {

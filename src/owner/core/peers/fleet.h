@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <ranges>
+
 #include "owner/core/context.h"
 #include "owner/core/masters/master_links.h"
 #include "owner/core/peers/backlogs.h"
@@ -73,10 +75,15 @@ class Fleet {
 
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
+  auto members() const { return members_ | std::views::values; }
   bool is_fenced(Incarnation owner) const { return owner <= newest_ && find(owner) == nullptr; }
   uint64_t fences() const { return fences_; }  // How many it has heard of.
   // Whether this owner knows of every fence that holds in the key's shard.
   bool knows_every_fence(const Digest& key) const;
+  // It has no lease, and reaches too few masters to get one.
+  bool is_without_masters() const;
+  // Whether a record with this grant has been current since the last owner went without a word.
+  bool is_later_than_losses(const Digest& key, Epoch grant) const;
   bool is_live(Incarnation owner) const;
   bool takes_copies(Incarnation owner) const;
   // Whether it is live or draining.
@@ -121,6 +128,7 @@ class Fleet {
   void set_pool(protocol::PoolId pool);
   void mark_table();
   void take_member(const protocol::Member& member);
+  void note_epochs_after_loss();
   void list_live_owners();
   void follow_masters();
   void check_own_place();
@@ -130,6 +138,8 @@ class Fleet {
   LogIndex version_{};
   Incarnation newest_{};
   uint64_t fences_ = 0;
+  std::optional<Time> lost_owner_at_;  // Until every shard has given a later lease.
+  absl::flat_hash_map<GroupId, Epoch> epochs_after_loss_;
   Time stamp_;
   bool wants_news_ = false;
   bool is_told_to_stop_ = false;

@@ -10,6 +10,9 @@ namespace poolkv::owner {
 // What this owner may leave to the disks of holders that have shut down before it. Nobody can read
 // those any more. So before each closes, it is asked to read the values that this owner's own stop
 // could end: those in memory that are not safe on its own disk. ReadBacks is their side.
+//
+// A holder that has read all that it shares with this owner's pool also tells the root. That serves
+// a run which was not there to hear it.
 class ClosedDisks {
  public:
   ClosedDisks(const Context& context, Fleet& fleet, const Copies& copies, const DiskTier& tier,
@@ -17,16 +20,26 @@ class ClosedDisks {
       : context_(context), fleet_(fleet), copies_(copies), tier_(tier), own_disk_(own_disk) {}
 
   void on_closing(const protocol::Closing& closing);
-  // A last resort, since that holder's machine may have gone for good.
+  void on_repair(const protocol::Record& record);
+  bool shares_unread() const;  // See protocol::KeptPool.
+  // These two are a last resort, since that holder's machine may have gone for good.
   bool can_count_on(Incarnation holder, const protocol::Value& value) const;
+  // Whether it has said itself that it has this very value, which takes no master's word.
+  bool has_closed_with(Incarnation holder, WriteId value) const;
 
  private:
   struct Disk {
     absl::btree_set<WriteId> wanted;
     absl::flat_hash_map<WriteId, bool> is_good;  // Of all that were ever wanted.
+    absl::btree_set<WriteId> late;  // Their repairs began when it was stopping, or gone.
+    bool is_closed = false;         // By its own word.
   };
 
+  Disk& disk_of(Incarnation holder);
   void find_wanted(Incarnation holder, Disk& disk) const;
+  bool shares_late_value_with(Incarnation holder) const;
+  bool is_own_disk_well() const;
+  bool was_read_for_pool(const protocol::Member& holder) const;
   bool is_written(WriteId value) const;
 
   const Context& context_;
@@ -34,6 +47,7 @@ class ClosedDisks {
   const Copies& copies_;
   const DiskTier& tier_;
   const KeptDisk& own_disk_;
+  const protocol::NameDigest name_ = protocol::name_digest(context_.identity.name);
   std::map<Incarnation, Disk> disks_;
 };
 

@@ -20,13 +20,7 @@ protocol::UnusedDisk disk_of_predecessors(const protocol::KeptPool& pool) {
   if (pool.awaited.empty() || (told.is_none && pool.awaited.size() == 1)) {
     return {.is_none = true};
   }
-  return {.writer = told.writer != Incarnation{} ? told.writer : pool.awaited.front(),
-          .was_closed = told.was_closed};
-}
-
-bool is_of_an_older_copy(const DiskLabel& label, const protocol::UnusedDisk& sought) {
-  return std::pair(label.writer, label.is_closed_cleanly) <
-         std::pair(sought.writer, sought.was_closed);
+  return {.writer = told.writer != Incarnation{} ? told.writer : pool.awaited.front()};
 }
 
 }  // namespace
@@ -64,6 +58,7 @@ void KeptDisk::on_opened(std::optional<DiskContents> contents) {
     label_ = std::move(contents->label);
     links_.fleet_selector().note_disk_of(label_.fleet);
     rows_ = std::move(contents->rows);
+    syncs_found_ = contents->syncs;
     if (label_.id != 0 && !fleet_.has_inherited() && !is_late_) {
       fleet_.inherit(protocol::PoolId{label_.id}, label_.fleet, label_.observed_commits);
     }
@@ -85,9 +80,9 @@ void KeptDisk::examine() {
   const bool is_of_pool = protocol::PoolId{label_.id} == fleet_.pool();
   if (is_of_pool) {
     copies_.restore(std::exchange(rows, {}));
-    awaits_unread_disk_ &=
-        is_of_an_older_copy(label_, *sought_) && enforced(Safeguard::kCheckDiskWriter);
-  } else {
+    awaits_unread_disk_ &= is_old_copy();
+  }
+  if (!is_of_pool || awaits_unread_disk_) {
     label_.writer = {};
   }
   if (awaits_unread_disk_) {
@@ -106,6 +101,13 @@ void KeptDisk::examine() {
   }
 }
 
+bool KeptDisk::is_old_copy() const {
+  const protocol::DiskMark found{label_.writer, syncs_found_};
+  return enforced(Safeguard::kCheckDiskWriter) &&
+         (label_.writer < sought_->writer ||
+          (found < *pool().disk_mark && enforced(Safeguard::kCheckDiskMark)));
+}
+
 void KeptDisk::take_over() {
   is_vouched_for_ = was_closed_by_last_run() || !enforced(Safeguard::kDoubtUnclosedDisk);
   stage_ = Stage::kTakingOver;
@@ -117,10 +119,14 @@ void KeptDisk::give_up() {
   tier_.give_up();
 }
 
-void KeptDisk::on_synced(DiskResult result) {
+void KeptDisk::on_synced(const DiskCompletion& sync) {
+  const bool is_done = sync.result == DiskResult::kDone;
+  if (is_done && std::exchange(writes_marked_, writes_being_marked_) != writes_being_marked_) {
+    mark_ = {context_.self, sync.syncs};
+  }
   const bool closes = std::exchange(syncing_, std::nullopt) == Purpose::kToClose;
   is_closed_ = closes && must_close_ && tier_.is_durable();
-  if (stage_ == Stage::kTakingOver && result != DiskResult::kDone) {
+  if (stage_ == Stage::kTakingOver && !is_done) {
     tier_.give_up();  // Until a later one succeeds.
   } else if (stage_ == Stage::kTakingOver) {
     stage_ = Stage::kOwn;
@@ -253,6 +259,9 @@ void KeptDisk::sync() {
             .observed_commits = links_.observed_commits(),
             .is_closed_cleanly = must_close_ && !is_in_doubt,
             .master_runs = std::move(runs)};
+  if (!is_stand_in()) {
+    writes_being_marked_ = tier_.write_behind().finished_writes();
+  }
   syncing_ = must_close_ ? Purpose::kToClose : Purpose::kRoutine;
   tier_.sync(label_);
 }

@@ -17,9 +17,10 @@ namespace poolkv::owner {
 // while the disk cannot be used, or is not the one that they had: until no value depends on them
 // any more, or an operator gives them up.
 //
-// The label's writer tells which disk that is. Any other is a *stand-in*, such as a new drive, or
-// the folder under a mount point. It may be used meanwhile, but no stop counts on it, and its label
-// names no new writer: or the next run would take it for the one that is awaited.
+// The label's writer and the count of syncs tell which disk that is, since the root keeps both. Any
+// other is a *stand-in*, such as a new drive, a snapshot, or the folder under a mount point. It may
+// be used meanwhile, but no stop counts on it, and its label names no writer: or the next run could
+// take it for the one that is awaited.
 class KeptDisk {
  public:
   // What is to become of the rows that earlier runs have left.
@@ -28,7 +29,7 @@ class KeptDisk {
   KeptDisk(Context& context, MasterLinks& links, Fleet& fleet, DiskCopies& copies, DiskTier& tier);
 
   void on_opened(std::optional<DiskContents> contents);
-  void on_synced(DiskResult result);
+  void on_synced(const DiskCompletion& sync);
   void poll();
 
   Verdict verdict() const { return verdict_; }
@@ -40,6 +41,7 @@ class KeptDisk {
   // Whether a disk that is still unread may have the copies that the pool has kept.
   bool may_have_kept_pool() const;
   protocol::UnusedDisk unused_disk() const;
+  protocol::DiskMark mark() const { return mark_; }
   bool awaits_order() const {
     return context_.now >= asks_for_order_at_ && verdict_ == Verdict::kPending;
   }
@@ -71,6 +73,7 @@ class KeptDisk {
   void give_up();
   void review();
   void review_doubt();
+  bool is_old_copy() const;
   bool is_stand_in() const;
   bool is_unread() const { return stage_ == Stage::kUnused || is_stand_in(); }
   const protocol::KeptPool& pool() const { return *fleet_.find(context_.self)->pool; }
@@ -87,6 +90,7 @@ class KeptDisk {
   Stage stage_;
   DiskLabel label_;            // As found, and then as last written.
   std::vector<DiskRow> rows_;  // Until it is taken over.
+  uint64_t syncs_found_ = 0;
   Time usable_by_;
   bool is_late_ = false;  // The masters were never told what it has seen.
 
@@ -101,6 +105,9 @@ class KeptDisk {
 
   Ticker syncs_{1s};  // A power cut may take so much of the latest writes.
   std::optional<Purpose> syncing_;
+  uint64_t writes_being_marked_ = 0;  // These two count from the start of the run.
+  uint64_t writes_marked_ = 0;
+  protocol::DiskMark mark_;
   bool must_close_ = false;
   bool is_closed_ = false;
 };

@@ -1,5 +1,7 @@
 #include "owner/core/reclaim/read_backs.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -14,16 +16,46 @@ bool ReadBacks::try_to_finish() {
   }
   bool is_finished = true;
   for (auto& [holder, partner] : partners_) {
-    if (partner.is_being_served()) {
-      is_finished = false;
-    } else if (!partner.is_content && may_answer(holder, partner)) {
-      is_finished = false;
-      if (context_.now >= partner.asked_at + protocol::kRenewalInterval) {
+    const protocol::Member* member =
+        partner.is_content || partner.is_absent ? nullptr : member_for(holder);
+    if (member != nullptr && !*member->pool->is_all_on_disk && !closed_.contains(holder) &&
+        !partner.is_being_served()) {
+      if (!fleet_.is_present(holder) || context_.now >= partner.heard_at + protocol::kSilentAfter) {
+        read_all_for(holder, partner);
+      } else if (context_.now >= partner.asked_at + protocol::kRenewalInterval) {
         ask(holder, partner);
       }
+      is_finished &= partner.is_absent;
     }
+    // Reads that nobody has asked for do not keep an owner whose disk hangs.
+    is_finished &= !partner.is_being_served() || (partner.is_absent && !tier_.is_working());
   }
   return is_finished;
+}
+
+// An heir and its predecessor may both be partners.
+void ReadBacks::tell_of_closing() {
+  std::map<protocol::NameDigest, bool> lacks_some;
+  for (auto& [holder, partner] : partners_) {
+    partner.question.is_closed = true;
+    fleet_.post(holder, partner.question);
+    if (const protocol::Member* member = member_for(holder)) {
+      lacks_some[protocol::name_digest(member->identity.name)] |=
+          !partner.spares_none || partner.is_being_served() || partner.has_unread;
+    }
+  }
+  for (const auto& [name, lacks] : lacks_some) {
+    if (!lacks && read_for_.size() < protocol::kMostReadFor) {
+      read_for_.push_back(name);
+    }
+  }
+}
+
+void ReadBacks::on_closing(const protocol::Closing& closing) {
+  if (closing.is_closed && fleet_.find(closing.sender) != nullptr) {
+    std::erase_if(closed_, [&](Incarnation owner) { return fleet_.is_fenced(owner); });
+    closed_.insert(closing.sender);
+  }
 }
 
 void ReadBacks::find_partners() {
@@ -36,20 +68,39 @@ void ReadBacks::find_partners() {
   }
 }
 
-// It is safe to go without an answer, since that holder then counts on nothing.
-bool ReadBacks::may_answer(Incarnation holder, const Partner& partner) const {
-  return fleet_.is_present(holder) && !*fleet_.find(holder)->pool->is_all_on_disk &&
-         context_.now < partner.heard_at + protocol::kSilentAfter;
+const protocol::Member* ReadBacks::member_for(Incarnation holder) const {
+  if (const protocol::Member* member = fleet_.find(holder)) {
+    return member;
+  }
+  for (const protocol::Member& member : fleet_.members()) {
+    if (std::ranges::count(member.pool->awaited, holder) > 0) {
+      return &member;
+    }
+  }
+  return nullptr;
+}
+
+void ReadBacks::read_all_for(Incarnation holder, Partner& partner) {
+  partner.is_absent = true;
+  partner.spares_none = true;
+  for (const DiskCopy& copy : copies_.disk().by_row()) {
+    if (copy.is_saved() && protocol::names(copy.holders, holder) &&
+        enforced(Safeguard::kReadBackForAbsent)) {
+      partner.to_read.push_back(copy.row.value.id);
+    }
+  }
+  serve(holder, partner);
 }
 
 void ReadBacks::on_request(const protocol::ReadBack& request) {
   const auto found = partners_.find(request.sender);
-  if (found == partners_.end() || found->second.is_being_served() ||
+  if (found == partners_.end() || found->second.is_being_served() || found->second.is_absent ||
       request.values.size() > protocol::kMostValuesInNote) {
     return;
   }
   Partner& partner = found->second;
   partner.is_content = request.values.empty();
+  partner.spares_none = partner.is_content && request.spares_none;
   if (!partner.is_content) {
     partner.to_read = request.values;
     partner.question = {context_.self};
@@ -73,7 +124,7 @@ void ReadBacks::serve(Incarnation holder, Partner& partner) {
       serve(holder, partner);
     });
   }
-  if (!partner.is_being_served()) {
+  if (!partner.is_being_served() && !partner.is_absent) {
     partner.heard_at = context_.now;
     ask(holder, partner);
   }
@@ -84,7 +135,10 @@ void ReadBacks::judge(WriteId value, Partner& partner) const {
   const DiskCopy* copy = copies_.disk().find(value);
   const bool is_good = copy != nullptr && copy->is_saved() ? !copy->is_unreadable
                                                            : copies_.is_saved_in_memory(value);
-  (is_good ? partner.question.good : partner.question.bad).push_back(value);
+  partner.has_unread |= !is_good && copy != nullptr;
+  if (!partner.is_absent) {
+    (is_good ? partner.question.good : partner.question.bad).push_back(value);
+  }
 }
 
 void ReadBacks::ask(Incarnation holder, Partner& partner) {

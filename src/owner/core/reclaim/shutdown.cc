@@ -73,7 +73,7 @@ void Shutdown::step(bool is_overdue) {
   const bool is_moving_stuck =
       moving_.is_stuck(can_values_move(), claims + drain_.finished_moves(), context_.now);
   const bool does_nobody_take =
-      is_fleet_stopping() || (is_overdue && (is_moving_stuck || drain_.has_everyone_told()));
+      is_fleet_stopping() || (is_overdue && (is_moving_stuck || drain_.can_nobody_take()));
 
   if (is_moving_stuck && is_overdue && fleet_.is_leaving()) {
     fleet_.set_stuck(true);
@@ -153,6 +153,9 @@ void Shutdown::await_closing() {
   if (disk_.is_closed() || !fleet_.leaves_values_on_disk()) {
     is_all_on_disk_ = disk_.is_closed() && fleet_.is_shutting_down() && drain_.unwritten() == 0 &&
                       context_.format >= Format::k12;
+    if (is_all_on_disk_) {
+      read_backs_.tell_of_closing();
+    }
     stage_ = Stage::kTelling;
     until_ = context_.now + kTimeToTell;
     fleet_.want_news();

@@ -45,9 +45,13 @@ void GracefulStop::tell_everyone() {
   }
 }
 
-bool GracefulStop::has_everyone_told() const {
+bool GracefulStop::can_nobody_take() const {
+  const bool is_without_masters = fleet_.is_without_masters();
   return std::ranges::all_of(fleet_.live_owners(), [&](Incarnation owner) {
-    return owner == context_.self || stopping_.contains(owner);
+    const auto word = without_masters_at_.find(owner);
+    return owner == context_.self || stopping_.contains(owner) ||
+           (is_without_masters && word != without_masters_at_.end() &&
+            context_.now < word->second + kAnswerGoodFor);
   });
 }
 
@@ -63,7 +67,7 @@ std::optional<GracefulStop::Saved> GracefulStop::saved_at(size_t place) const {
     if (!record.pinned && fleet_.leaves_values_on_disk()) {
       return std::nullopt;
     }
-    return Saved{record, copies_.has_current_record(copy, began_)};
+    return Saved{record, copies_.has_current_record(copy, began_), copy.grant};
   };
   if (place < copies_.slot_count()) {
     const Copy& copy = copies_.by_slot()[place];
@@ -124,7 +128,8 @@ void GracefulStop::on_leaving(const protocol::Leaving& leaving) {
   if (!stays || leaving.values.size() > protocol::kMostValuesInNote) {
     return;
   }
-  protocol::Staying staying{context_.self, leaving.asked_at, leaving.values, copies_.withdrawals()};
+  protocol::Staying staying{context_.self, leaving.asked_at, leaving.values, copies_.withdrawals(),
+                            fleet_.is_without_masters()};
   std::erase_if(staying.values,
                 [&](WriteId value) { return !copies_.vouch_for(value, leaving.sender); });
   last_answered_ = context_.now;
@@ -132,6 +137,9 @@ void GracefulStop::on_leaving(const protocol::Leaving& leaving) {
 }
 
 void GracefulStop::on_staying(const protocol::Staying& staying) {
+  if (*staying.is_without_masters && fleet_.find(staying.sender) != nullptr) {
+    without_masters_at_[staying.sender] = std::min(staying.asked_at, context_.now);
+  }
   const auto found = partners_.find(staying.sender);
   if (found == partners_.end() || staying.asked_at > context_.now ||
       staying.withdrawals < found->second.withdrawals) {
@@ -182,8 +190,10 @@ void GracefulStop::on_verified(Incarnation holder, WriteId value, bool is_good) 
 }
 
 bool GracefulStop::may_go(bool is_overdue) const {
+  const bool are_masters_gone = is_overdue && have_masters_gone();
   const auto keeps_it_here = [&](size_t place) {
-    return may_be_last(place) && (!is_overdue || enforced(Safeguard::kKeepLastCopies));
+    return may_be_last(place, are_masters_gone) &&
+           (!is_overdue || enforced(Safeguard::kKeepLastCopies));
   };
   const auto all = std::views::iota(size_t{0}, places());
   const bool are_moves_over =
@@ -226,9 +236,11 @@ size_t GracefulStop::unwritten() const {
 }
 
 size_t GracefulStop::last_copies() const {
+  const bool are_masters_gone = have_masters_gone();
   return std::ranges::count_if(std::views::iota(size_t{0}, places()), [&](size_t place) {
-    return may_be_last(place) || (fleet_.leaves_values_on_disk() && place < copies_.slot_count() &&
-                                  is_unwritten(copies_.by_slot()[place]));
+    return may_be_last(place, are_masters_gone) ||
+           (fleet_.leaves_values_on_disk() && place < copies_.slot_count() &&
+            is_unwritten(copies_.by_slot()[place]));
   });
 }
 
@@ -263,7 +275,18 @@ bool GracefulStop::may_yet_move(size_t place) const {
                        : copies_.disk().by_row()[place - slots].is_found();
 }
 
-bool GracefulStop::may_be_last(size_t place) const {
+bool GracefulStop::may_be_last(size_t place, bool are_masters_gone) const {
+  // No record is current then. But whoever has taken a dismissed holder's place has either
+  // answered, or seen to its copy in a stop of its own.
+  const auto outlasts_masters = [&](const Saved& saved) {
+    const protocol::Value& value = saved.record.value;
+    const auto has_it = [&](Incarnation one) {
+      return closed_disks_.has_closed_with(one, value.id) ||
+             (fleet_.is_shutting_down() && can_count_on(one, value.id));
+    };
+    return are_masters_gone && fleet_.is_later_than_losses(value.key, saved.grant) &&
+           std::ranges::any_of(protocol::named(saved.record.holders), has_it);
+  };
   const auto is_elsewhere = [&](const Saved& saved) {
     const auto has_it = [&](Incarnation one) {
       return can_count_on(one, saved.record.value.id) ||
@@ -274,7 +297,7 @@ bool GracefulStop::may_be_last(size_t place) const {
            std::ranges::any_of(protocol::named(saved.record.holders), has_it);
   };
   const std::optional<Saved> saved = saved_at(place);
-  return is_offered(place) || (saved && !is_elsewhere(*saved));
+  return is_offered(place) || (saved && !is_elsewhere(*saved) && !outlasts_masters(*saved));
 }
 
 const protocol::Value* GracefulStop::saved_value(WriteId value) const {

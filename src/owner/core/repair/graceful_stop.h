@@ -36,7 +36,8 @@ class GracefulStop {
   void ask_others();
   // For when no master can tell the others that it stops, nor it that they do.
   void tell_everyone();
-  bool has_everyone_told() const;
+  // Whether each owner that took copies has said that it stops, or that it has no masters either.
+  bool can_nobody_take() const;
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
   void on_moved_away() { ++finished_moves_; }
@@ -72,6 +73,7 @@ class GracefulStop {
   struct Saved {
     protocol::Record record;
     bool is_current = false;
+    Epoch grant{};
   };
   using Questions = std::map<Incarnation, std::vector<WriteId>>;
 
@@ -87,7 +89,8 @@ class GracefulStop {
   bool is_unwritten(const Copy& copy) const;
   bool is_offered(size_t place) const;
   bool may_yet_move(size_t place) const;
-  bool may_be_last(size_t place) const;
+  bool have_masters_gone() const { return fleet_.is_without_masters() && can_nobody_take(); }
+  bool may_be_last(size_t place, bool are_masters_gone) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
 
   const Context& context_;
@@ -99,7 +102,8 @@ class GracefulStop {
   Time began_;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;
-  absl::flat_hash_set<Incarnation> stopping_;  // By their own word.
+  absl::flat_hash_set<Incarnation> stopping_;                  // By their own word.
+  absl::flat_hash_map<Incarnation, Time> without_masters_at_;  // Likewise.
   Ticker tellings_{1s};
   size_t next_place_ = 0;
   uint64_t finished_moves_ = 0;
