@@ -16,8 +16,8 @@
 | Copy a write at the end of its maker's step, unless it is awaited by then | Tasks that were ready run before that. And a helper under `as_completed` awaits, yet is never cancelled. |
 | Make a `Pending` a future, so that `wait` and `as_completed` make no task | `ensure_future(call)` would be the call itself. In 0.2, to await that after a cancellation raises, while the call gives its outcome. |
 
-**What stays.** `wait`, `as_completed` and `shield` leave their tasks running, and those await their reads. A program may go back to such a task and use the bytes, and `await` on a finished task runs no code of ours. So the buffers must be full when it ends. Until then that program is the same as one that has reused them. asyncio's own `sock_recv_into` does as we do. Likewise, an `await` after the reuse looks like that of a shielded job that gets to its next read. The first fixes had ended some such reads, and with them the reads of sound programs.
+**What stays.** `wait`, `as_completed` and `shield` leave their tasks running, and those await their reads. A program may go back to such a task and use the bytes, and `await` on a finished task runs no code of ours. So the buffers must be full when it ends. Until then that program is the same as one that has reused them. asyncio's own `sock_recv_into` does as we do. Likewise, an `await` after the reuse looks like that of a shielded job that gets to its next read. And an onlooker's `done()` looks like [that of a program which then uses the bytes](bug-761-a-done-read-writes-later.md). The first fixes had ended some such reads, and with them the reads of sound programs.
 
 **The cost.** A write in a loop takes its size in memory again, and holds the loop up. In three alternating runs on a busy machine, a put of 32 MiB did so for 7 to 11 ms, against 0.1, and took 26 to 30 ms in all, against 13 to 17. One of 1 MiB took 7 to 8 ms, against 4 to 5. An awaited read of 32 MiB took 2 to 3 ms, as before.
 
-**The tests.** test_python_unawaited.py. Two cases of `test_a_read_leaves_reused_buffers_alone` are expected to fail.
+**The tests.** test_python_unawaited.py. Three cases of `test_a_read_leaves_reused_buffers_alone` are expected to fail.

@@ -25,7 +25,7 @@ class Call {
   virtual void on_awaited() {}
   // Once it can no longer touch the caller's buffers.
   virtual void on_interrupted() { return_buffers(); }
-  // After it has settled, and before the caller learns its result.
+  // Fills the caller's buffers, if it has ended and has yet to.
   virtual void deliver() {}
 
   bool is_settled() const { return result_.is_valid(); }

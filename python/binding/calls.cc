@@ -53,20 +53,27 @@ nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Second
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
-BufferList<ByteSpan> take_values(const Calls& self, nb::handle values, const KeyList& keys,
-                                 const char* argument, Loans& loans) {
-  return self.may_miss_cancellation() ? copy_values(values, keys, argument, loans)
-                                      : borrow_values<ByteSpan>(values, keys, argument, loans);
+std::optional<BufferList<ByteSpan>> take_values(const Calls& self, nb::handle values,
+                                                const KeyList& keys, const char* argument,
+                                                Loans& loans, Timeout& timeout) {
+  if (self.may_miss_cancellation()) {
+    return copy_values(values, keys, argument, loans, timeout);
+  }
+  return borrow_values<ByteSpan>(values, keys, argument, loans);
+}
+
+std::vector<Result<>> not_copied_in_time(const KeyList& list) {
+  return std::vector<Result<>>(list.keys().size(), client::late_copy_error(ErrorCode::kRefused));
 }
 
 auto putting(const Calls& self, nb::handle keys, nb::handle values, PutOptions options,
-             Loans& loans) {
+             Loans& loans, Timeout& timeout) {
   KeyList list(keys);
-  auto lent = take_values(self, values, list, "values", loans);
-  return
-      [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout timeout) {
-        return client.put_many_from(list.keys(), lent, options, timeout);
-      };
+  auto lent = take_values(self, values, list, "values", loans, timeout);
+  return [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout left) {
+    return lent ? client.put_many_from(list.keys(), *lent, options, left)
+                : not_copied_in_time(list);
+  };
 }
 
 auto reserving(nb::handle keys, const std::vector<int64_t>& sizes, ReserveOptions options) {
@@ -101,16 +108,18 @@ auto single(Work batch) {
 nb::object put(Calls& self, nb::handle key, nb::handle data, bool pin, bool if_absent,
                Seconds seconds) {
   Loans loans;
-  auto work =
-      single(putting(self, nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent}, loans));
-  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
+  Timeout timeout = to_timeout(seconds);
+  auto work = single(
+      putting(self, nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent}, loans, timeout));
+  return self.call(timeout, std::move(work), std::move(loans));
 }
 
 nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, bool if_absent,
                     Seconds seconds) {
   Loans loans;
-  auto work = putting(self, keys, values, {pin, if_absent}, loans);
-  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
+  Timeout timeout = to_timeout(seconds);
+  auto work = putting(self, keys, values, {pin, if_absent}, loans, timeout);
+  return self.call(timeout, std::move(work), std::move(loans));
 }
 
 nb::object save(Calls& self, nb::handle keys, nb::handle blocks, Seconds seconds,
@@ -118,12 +127,13 @@ nb::object save(Calls& self, nb::handle keys, nb::handle blocks, Seconds seconds
   const SaveOptions options{patience ? std::optional(to_timeout(patience)) : std::nullopt};
   KeyList list(keys);
   Loans loans;
-  auto lent = take_values(self, blocks, list, "blocks", loans);
+  Timeout timeout = to_timeout(seconds);
+  auto lent = take_values(self, blocks, list, "blocks", loans, timeout);
   auto work = [list = std::move(list), lent = std::move(lent), options](Client& client,
-                                                                        Timeout timeout) {
-    return client.save_from(list.keys(), lent, options, timeout);
+                                                                        Timeout left) {
+    return lent ? client.save_from(list.keys(), *lent, options, left) : not_copied_in_time(list);
   };
-  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
+  return self.call(timeout, std::move(work), std::move(loans));
 }
 
 nb::object save_wait(Calls& self, Seconds seconds) {

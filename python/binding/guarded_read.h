@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "base/clock.h"
@@ -31,15 +32,15 @@ class GuardedRead final : public Call {
 
   void run(Timeout timeout) override {
     const Time began = Clock::now();
-    const bool is_awaited =
-        awaited_.wait_for(std::min(kMostWaitForAwait, timeout / 16)) == std::future_status::ready;
-    const auto buffers = is_awaited ? std::optional(lent_) : make_spare_buffers();
-    if (!buffers) {
+    const Duration wait = std::min(made_ + kMostWaitForAwait - began, timeout / 16);
+    const bool is_awaited = awaited_.wait_for(wait) == std::future_status::ready;
+    if (const auto buffers = is_awaited ? std::optional(lent_) : make_spare_buffers()) {
+      const Timeout left = std::max<Timeout>(timeout - (Clock::now() - began), {});
+      outcome_.emplace(((*client_).*method)(keys_.keys(), *buffers, left));
+    } else {
       make_miss(outcome_);
-      return;
     }
-    const Timeout left = std::max<Timeout>(timeout - (Clock::now() - began), {});
-    outcome_.emplace(((*client_).*method)(keys_.keys(), *buffers, left));
+    has_run_ = true;
   }
 
   void settle() override {
@@ -54,7 +55,7 @@ class GuardedRead final : public Call {
   }
 
   void deliver() override {
-    if (!spare_) {
+    if (!has_run_ || is_taken_back_ || !spare_) {
       return;
     }
     for (size_t index = 0; index < lent_.size(); ++index) {
@@ -130,7 +131,8 @@ class GuardedRead final : public Call {
   const std::future<void> awaited_ = awaiting_.get_future();
   bool was_awaited_ = false;
   bool is_taken_back_ = false;
-  // The queue's thread has these until the call is settled.
+  const Time made_ = Clock::now();
+  std::atomic<bool> has_run_ = false;  // Until then the queue's thread has the next two.
   std::optional<SpareBuffers> spare_;
   std::optional<Outcome> outcome_;
 };

@@ -66,6 +66,15 @@ class PyQueue final : public Calls {
     return tickets;
   }
 
+  // Not after `close`, which has given all buffers back.
+  void deliver(Call& call) {
+    if (queue_) {
+      call.deliver();
+    } else {
+      call.on_interrupted();
+    }
+  }
+
   void interrupt(Ticket ticket, Call& call) {
     if (queue_) {
       queue_->interrupt(ticket);
@@ -127,16 +136,32 @@ class PyQueue final : public Calls {
   std::optional<Queue> queue_;  // Destroyed first, which waits for the calls.
 };
 
+void deliver(const PyPending& pending) {
+  nb::cast<PyQueue&>(pending.queue).deliver(*pending.call);
+}
+
+bool is_done(const PyPending& pending) {
+  const bool is_settled = pending.call->is_settled();
+  if (is_settled) {
+    deliver(pending);
+  }
+  return is_settled;
+}
+
 nb::object result_of(const PyPending& pending) {
-  if (!pending.call->is_settled()) {
+  if (!is_done(pending)) {
     raise_invalid("this call is not done; await it, or wait for drain() to give its ticket");
   }
-  pending.call->deliver();
   return pending.call->result();
 }
 
-void interrupt(const PyPending& pending) {
+void abandon(const PyPending& pending) {
   nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket, *pending.call);
+}
+
+void interrupt(const PyPending& pending) {
+  deliver(pending);
+  abandon(pending);
 }
 
 }  // namespace
@@ -169,12 +194,12 @@ it is done.)")
   nb::class_<PyPending>(module, "Pending", nb::is_generic(), "A call that a Queue has started.")
       .def_ro("queue", &PyPending::queue)
       .def_ro("ticket", &PyPending::ticket)
-      .def(
-          "done", [](const PyPending& self) { return self.call->is_settled(); },
-          "Whether the queue has been drained of it.")
+      .def("done", &is_done, "Whether the queue has been drained of it.")
       .def("result", &result_of, "Returns or raises what the blocking call would have.")
       .def("interrupt", &interrupt,
            "Makes the call end soon, as if its time had run out. Its buffers are yours at once.")
+      .def("_abandon", &abandon)
+      .def("_is_settled", [](const PyPending& self) { return self.call->is_settled(); })
       .def("_on_awaited", [](const PyPending& self) { self.call->on_awaited(); })
       .def("__await__",
            [](nb::handle self) { return asyncio_support().attr("wait")(self).attr("__await__")(); })

@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "binding/waiting.h"
-#include "client/deadline.h"
 
 namespace poolkv::python {
 
@@ -42,17 +41,17 @@ MutableByteSpan SpareBuffers::in_place_of(ByteSpan piece) const {
   return {memory_.get() + run.offset + (piece.data() - start), piece.size()};
 }
 
-void SpareBuffers::copy_from_lent() {
-  client::Deadline deadline(Timeout::max());  // For Ctrl-C.
-  for (const auto& [start, run] : runs_) {
-    deadline.copy_in_steps(run.bytes, [&](size_t offset, size_t length) {
-      std::memcpy(memory_.get() + run.offset + offset, start + offset, length);
+bool SpareBuffers::copy_from_lent(client::Deadline& deadline) {
+  return std::ranges::all_of(runs_, [&](const auto& run) {
+    return deadline.copy_in_steps(run.second.bytes, [&](size_t offset, size_t length) {
+      std::memcpy(memory_.get() + run.second.offset + offset, run.first + offset, length);
     });
-  }
+  });
 }
 
-BufferList<ByteSpan> copy_values(nb::handle values, const KeyList& keys, const char* argument,
-                                 Loans& loans) {
+std::optional<BufferList<ByteSpan>> copy_values(nb::handle values, const KeyList& keys,
+                                                const char* argument, Loans& loans,
+                                                Timeout& timeout) {
   const nb::tuple items(values);
   auto lent = borrow_values<ByteSpan>(items, keys, argument, loans);
   bool can_change = false;
@@ -63,7 +62,13 @@ BufferList<ByteSpan> copy_values(nb::handle values, const KeyList& keys, const c
     return lent;
   }
   const auto spare = std::make_shared<SpareBuffers>(lent);
-  wait_without_gil([&] { spare->copy_from_lent(); });
+  client::Deadline deadline(timeout);
+  bool is_copied = false;
+  wait_without_gil([&] { is_copied = spare->copy_from_lent(deadline); });
+  if (!is_copied) {
+    return std::nullopt;
+  }
+  timeout = deadline.left();
   for (Gather& value : lent) {
     for (ByteSpan& piece : value) {
       piece = spare->in_place_of(piece);

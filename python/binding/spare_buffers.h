@@ -3,6 +3,7 @@
 #include <map>
 
 #include "binding/arguments.h"
+#include "client/deadline.h"
 
 namespace poolkv::python {
 
@@ -15,7 +16,8 @@ class SpareBuffers {
   explicit SpareBuffers(const BufferList<Span>& lent);
 
   MutableByteSpan in_place_of(ByteSpan piece) const;
-  void copy_from_lent();
+  // False if the time ran out first.
+  bool copy_from_lent(client::Deadline& deadline);
 
  private:
   struct Run {
@@ -27,8 +29,10 @@ class SpareBuffers {
   std::unique_ptr<std::byte[]> memory_;
 };
 
-// As `borrow_values`, but nothing that the caller does afterwards can change them.
-BufferList<ByteSpan> copy_values(nb::handle values, const KeyList& keys, const char* argument,
-                                 Loans& loans);
+// As `borrow_values`, but nothing that the caller does afterwards can change them. It takes its
+// time from `timeout`, and gives nothing if that is too short.
+std::optional<BufferList<ByteSpan>> copy_values(nb::handle values, const KeyList& keys,
+                                                const char* argument, Loans& loans,
+                                                Timeout& timeout);
 
 }  // namespace poolkv::python

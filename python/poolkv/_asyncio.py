@@ -38,7 +38,8 @@ class _Watcher:
         if self._fd is not None and not self._is_reading:
             self.loop.add_reader(self._fd, self._drain, self._fd)
             self._is_reading = True
-        if pending.done():  # The queue was closed meanwhile, and may have found no watcher to stop.
+        # The queue may have been closed meanwhile, and have found no watcher to stop.
+        if pending._is_settled():
             self.loop.call_soon(self.wake, [pending.ticket])
         return self._calls.setdefault(pending.ticket, (pending, []))[1]
 
@@ -60,7 +61,7 @@ class _Watcher:
         except InvalidArgument:  # Another thread is closing the queue, and then stops this.
             self.loop.remove_reader(fd)
         except BaseException:  # The queue gives no ticket twice.
-            self.wake([ticket for ticket, (call, _) in self._calls.items() if call.done()])
+            self.wake([ticket for ticket, (call, _) in self._calls.items() if call._is_settled()])
             raise
 
     def wake(self, tickets: Iterable[int]) -> None:
@@ -101,8 +102,8 @@ def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
 
 
 def abandon(pending: Pending[Any]) -> None:
-    pending.interrupt()
-    if not pending.done():
+    pending._abandon()
+    if not pending._is_settled():
         # So that the views or slots that it still brings are released. Where there is no loop to
         # do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
@@ -111,7 +112,7 @@ def abandon(pending: Pending[Any]) -> None:
 
 async def wait(pending: Pending[T]) -> T:
     try:
-        if not pending.done():
+        if not pending._is_settled():
             await _completion(pending)
     except BaseException:
         abandon(pending)
@@ -135,7 +136,7 @@ async def blocks_of(opening: Pending[Stream]) -> AsyncGenerator[View, None]:
 
 def send(pending: Pending[Any]) -> Any:
     """One step of a Pending as a task's coroutine."""
-    if pending.done():
+    if pending._is_settled():
         raise StopIteration(pending.result())
     try:
         return next(_completion(pending).__await__())

@@ -421,6 +421,14 @@ def test_weights_that_it_cannot_name_are_refused(cluster, rank, argument):
         PoolKVStorage(config)
 
 
+@pytest.mark.parametrize("flag", ["enable_return_indexer_topk", "enable_return_routed_experts"])
+def test_answers_that_only_a_forward_pass_gives_are_refused(cluster, rank, flag):
+    config = rank(cluster.owners[0]).controller.storage_config
+    refused = pytest.raises(ValueError, match="false ones")
+    with get_context().override_server_args(**{flag: True}), refused:
+        PoolKVStorage(config)
+
+
 def test_a_model_that_rotates_by_the_longest_request_is_refused(cluster, rank):
     short, long = [1.0] * 4, [2.0] * 4
     rotation = Phi3LongRoPEScaledRotaryEmbedding(8, 8, 64, 16, 100, True, torch.float, short, long)

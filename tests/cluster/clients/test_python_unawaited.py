@@ -1,16 +1,18 @@
 """A cancellation may never reach a call, though the caller sees it and reuses the buffers."""
 
 import asyncio
+import mmap
 import select
 import time
 from collections import OrderedDict, deque
 from contextlib import suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 import poolkv
-from harness import PATIENCE, read, wait_until
+from harness import MIB, PATIENCE, read, wait_until
 from known_bugs import known_bug, promise
 
 
@@ -112,9 +114,8 @@ LEAVE_THEM_UNAWAITED = [
     handed_on_later,
     through_an_attribute,
     through_a_queue,
-    beside_an_onlooker,
 ]
-LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout]
+LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout, beside_an_onlooker]
 
 
 @pytest.fixture
@@ -125,7 +126,7 @@ def buffers(key):
 async def ended(queue, calls):
     """Without asking for their results."""
     async with asyncio.timeout(PATIENCE):
-        while not all(call.done() for call in calls):
+        while not all(call._is_settled() for call in calls):
             await queue.get("absent", timeout=PATIENCE)
 
 
@@ -145,6 +146,9 @@ def cancel_and_reuse(cluster, store, buffers):
                 for buffer in buffers.values():
                     buffer[:] = b"later"
             await ended(queue, calls)
+            await asyncio.gather(
+                *asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True
+            )
 
         with store.queue(max_threads=1) as queue:
             asyncio.run(main())
@@ -220,11 +224,23 @@ async def by_its_result(queue, pending):
     pending.result()
 
 
+async def by_seeing_it_done(queue, pending):
+    await ended(queue, [pending])
+    assert pending.done()
+
+
+async def by_interrupting(queue, pending):
+    pending.interrupt()
+    await ended(queue, [pending])
+
+
 async def by_polling(queue, pending):
     wait_until(lambda: pending.ticket in queue.drain(), "it ends")
 
 
-@pytest.mark.parametrize("take", [by_awaiting, by_its_result, by_polling])
+@pytest.mark.parametrize(
+    "take", [by_awaiting, by_its_result, by_seeing_it_done, by_interrupting, by_polling]
+)
 @pytest.mark.parametrize("method", ["get_many_into", "restore_into"])
 def test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then(store, chain, method, take):
     assert not any(store.put_many(chain[:2], [b"first", b"two"], timeout=PATIENCE))
@@ -257,7 +273,8 @@ def test_a_read_that_is_taken_late_still_refuses_overlapping_buffers(store, chai
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
-def test_an_interrupted_read_gives_no_size_for_bytes_that_it_never_brought(store, key, is_drained):
+@pytest.mark.parametrize("drop", [lambda call: call.close(), lambda call: call.queue.close()])
+def test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought(store, key, drop, is_drained):
     store.put(key, b"value", timeout=PATIENCE)
     buffer = bytearray(b"given")
 
@@ -265,7 +282,7 @@ def test_an_interrupted_read_gives_no_size_for_bytes_that_it_never_brought(store
         pending = finished_unawaited(queue, queue.restore_into([key], [buffer], PATIENCE))
         if is_drained:
             await ended(queue, [pending])
-        pending.interrupt()
+        drop(pending)
         return await pending
 
     with store.queue() as queue:
@@ -286,3 +303,50 @@ def test_a_burst_of_calls_does_not_freeze_the_loop(store, key, wrap):
     began = time.thread_time()  # The loop's own work, which a busy machine does not stretch.
     asyncio.run(burst())
     assert time.thread_time() - began < 1, "it has outlasted the calls' timeout"
+
+
+def test_prefetches_of_local_hits_cost_no_other_call_its_time(store, key):
+    store.put(key, b"value", timeout=PATIENCE)
+
+    async def put_behind_prefetches(queue):
+        for _ in range(10_000):
+            queue.get_many_into([key], [bytearray(5)], PATIENCE)
+        return await queue.put_many([f"{key}/new"], [b"value"], timeout=15)
+
+    with store.queue(max_threads=1) as queue:
+        results = asyncio.run(put_behind_prefetches(queue))
+    assert results == [None]
+
+
+def resident_bytes():
+    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+
+@known_bug(763)
+def test_saves_of_blocks_that_are_there_take_no_memory(store, chain):
+    blocks = [bytearray(b"x" * MIB) for _ in chain]
+    assert not any(store.save(chain, blocks, PATIENCE))
+
+    async def save_a_shared_prefix(queue):
+        before = resident_bytes()
+        calls = [queue.save(chain, blocks, PATIENCE) for _ in range(64)]
+        grown = resident_bytes() - before
+        await asyncio.gather(*calls)
+        return grown
+
+    with store.queue() as queue:
+        grown = asyncio.run(save_a_shared_prefix(queue))
+    with promise():
+        assert grown < 128 * MIB
+
+
+def test_a_queued_save_copies_no_more_once_its_time_has_run_out(store, key):
+    value = mmap.mmap(-1, 256 * MIB)  # It is shared, so each page that is read becomes resident.
+
+    async def save(queue):
+        before = resident_bytes()
+        (result,) = await queue.save([key], [value], timeout=0)
+        return type(result), resident_bytes() - before < 64 * MIB
+
+    with store.queue() as queue:
+        assert asyncio.run(save(queue)) == (poolkv.Refused, True)

@@ -141,3 +141,13 @@ def refuse_unseen_weights() -> None:
     }
     for reason in filter(unseen.get, unseen):
         raise ValueError(f"poolkv cannot name this server's weights: {reason}")
+
+
+def refuse_answers_beside_pages() -> None:
+    for name in filter(
+        arguments().get, ("enable_return_indexer_topk", "enable_return_routed_experts")
+    ):
+        raise ValueError(
+            f"poolkv cannot serve with --{name.replace('_', '-')}: SGLang would give false ones "
+            "for each token that it loads"
+        )

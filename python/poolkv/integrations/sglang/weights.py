@@ -25,7 +25,12 @@ from poolkv.integrations._digest import Weights, watch_packing
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
-from poolkv.integrations.sglang.facts import arguments, refuse_unseen_weights, server_facts
+from poolkv.integrations.sglang.facts import (
+    arguments,
+    refuse_answers_beside_pages,
+    refuse_unseen_weights,
+    server_facts,
+)
 
 # Any other request to the scheduler may have changed the weights. Each comes to all ranks together.
 _READ_ONLY_REQUESTS = (
@@ -92,6 +97,7 @@ class Watcher:
                 "poolkv with pip, and if SGLANG_PLUGINS is set, add poolkv to it"
             )
         refuse_unseen_weights()
+        refuse_answers_beside_pages()
         if self.scheduler:
             _refuse_models(self.scheduler)
         self.is_wanted = True
