@@ -16,4 +16,4 @@ The same mistake was in plainer use: a task made three puts under `asyncio.timeo
 
 **The tests.** `test_the_buffers_of_tasks_that_are_awaited_in_turn_may_be_reused`, `test_a_cancellation_ends_the_calls_that_its_task_has_yet_to_await` and `test_a_shielded_call_outlives_its_makers_cancellation`.
 
-**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix, and test_python_unawaited.py has these cases.
+**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix for writes, and test_python_unawaited.py has these cases.

@@ -10,4 +10,4 @@
 
 **The test.** `test_a_shielded_task_finishes_the_calls_that_it_was_given`
 
-**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix, and test_python_unawaited.py has these cases.
+**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix for writes, and test_python_unawaited.py has these cases.

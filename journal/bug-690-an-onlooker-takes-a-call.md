@@ -12,4 +12,4 @@
 
 **The test.** `test_a_cancellation_ends_the_calls_that_its_task_has_yet_to_await[beside_an_onlooker]`
 
-**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix, and test_python_unawaited.py has these cases.
+**Since then** [a design that need not guess](bug-K15-a-call-that-misses-its-cancellation.md) has replaced this fix for writes, and test_python_unawaited.py has these cases.

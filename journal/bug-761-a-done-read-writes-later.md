@@ -8,6 +8,6 @@
 
 **The fix.** `done()` delivers. After `close()`, a read that nobody had asked after has found nothing.
 
-**What stays.** An onlooker that polls a read after a cancellation fills its buffers. That is part of K15.
+**What stays.** An onlooker that polls a read which has missed its cancellation fills its buffers. That is part of K15.
 
 **The test.** `test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then` and `test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought`

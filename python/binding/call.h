@@ -21,6 +21,7 @@ class Call {
   // Gives the caller's buffers back, and makes the result a Python object.
   virtual void settle() = 0;
 
+  virtual bool waits_to_be_asked() const { return false; }
   // Whoever awaits it will interrupt it at a cancellation.
   virtual void on_awaited() {}
   // Once it can no longer touch the caller's buffers.

@@ -24,6 +24,8 @@ class GuardedRead final : public Call {
         keys_(std::move(keys)),
         lent_(std::move(lent)) {}
 
+  bool waits_to_be_asked() const override { return true; }
+
   void on_awaited() override {
     if (!std::exchange(was_awaited_, true)) {
       awaiting_.set_value();

@@ -124,7 +124,11 @@ class PyQueue final : public Calls {
     const Ticket ticket =
         queue().post(timeout, [raw = call.get()](Timeout left) { raw->run(left); });
     running_.emplace(ticket, call);
-    return nb::cast(PyPending{nb::find(this), ticket, call});
+    nb::object pending = nb::cast(PyPending{nb::find(this), ticket, call});
+    if (call->waits_to_be_asked()) {
+      asyncio_support().attr("on_read_made")(pending);
+    }
+    return pending;
   }
 
   bool may_miss_cancellation() const override {
@@ -191,7 +195,8 @@ it is done.)")
           "drain", [](PyQueue& self) { return self.drain(/*delivers=*/true); },
           "The tickets of the calls that have completed since the last time. Never waits.");
 
-  nb::class_<PyPending>(module, "Pending", nb::is_generic(), "A call that a Queue has started.")
+  nb::class_<PyPending>(module, "Pending", nb::is_generic(), nb::is_weak_referenceable(),
+                        "A call that a Queue has started.")
       .def_ro("queue", &PyPending::queue)
       .def_ro("ticket", &PyPending::ticket)
       .def("done", &is_done, "Whether the queue has been drained of it.")

@@ -13,6 +13,7 @@ from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
+from poolkv import _unawaited
 from poolkv._core import Pending, Queue, Stream, View
 from poolkv.errors import InvalidArgument
 
@@ -95,6 +96,7 @@ def _watcher_of(queue: Queue) -> _Watcher:
 
 def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
     pending._on_awaited()
+    _unawaited.on_awaited(pending)
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
     watcher.watch(pending).append(waiter)
@@ -108,6 +110,10 @@ def abandon(pending: Pending[Any]) -> None:
         # do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
             _watcher_of(pending.queue).watch(pending)
+
+
+def on_read_made(pending: Pending[Any]) -> None:
+    _unawaited.on_made(pending, abandon)
 
 
 async def wait(pending: Pending[T]) -> T:

@@ -16,7 +16,7 @@ print(sorted(digest_code("engine", "engine.plugins").items()))
 _ENGINE = {
     "engine/__init__.py": "",
     "engine/ops/rotate.py": "base = 1",
-    "engine/ops/attend.py": "import web\ndef attend():\n    from flash.api import attend",
+    "engine/ops/attend.py": "import stray\nimport web\ndef f():\n    from flash.api import f",
     "engine/_C.so": "kernels",
     "flash/api.py": "import torch",
     "flash/_C.so": "kernels",
@@ -24,7 +24,12 @@ _ENGINE = {
     "flash-1.dist-info/METADATA": "Name: flash",
     "web.py": "version = 1",
 }
-_HARMLESS = {"engine/ops/rotate.pyc": "1", "web.py": "version = 2", "flash/built/here.so": "1"}
+_HARMLESS = {
+    "stray.py": "import torch",
+    "engine/ops/rotate.pyc": "1",
+    "web.py": "version = 2",
+    "flash/built/here.so": "1",
+}
 _PLUGIN = {
     "patch.py": "def register(): pass",
     "patch-1.dist-info/METADATA": "Name: patch",

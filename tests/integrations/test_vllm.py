@@ -34,6 +34,7 @@ from vllm.v1.kv_offload.factory import OffloadingSpecFactory
 
 from engines import HASTY, PATIENT, documented_config, unanswered_loads
 from harness import KIB, PATIENCE, wait_until
+from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm import PoolKVTier
 from poolkv.integrations.vllm.weights import register, watcher
 from vllm_worker import Executor
@@ -252,17 +253,22 @@ def test_a_reset_of_the_cpu_tier_waits_for_a_save_while_steps_go_on(cluster, eng
     assert len(busy.load(keys)) == 4
 
 
-def test_a_sleep_in_the_callers_process_gives_a_stalled_save_up(cluster, engine, keys):
-    busy = engine(cluster.owners[0], PATIENT | {"timeout": 3600, "lookup_timeout": 0.5})
-    request, why = busy.new_request(), StoreTrigger.ON_COMPUTE
-    with ThreadPoolExecutor(1) as caller, cluster.owners[0].paused():
-        with held_up("save") as is_waiting:
-            busy.manager.prepare_store(keys, request, trigger=why)
-            busy.manager.complete_store(keys, request, trigger=why)
-            wait_until(lambda: busy.step(request) or is_waiting(), "a save has begun")
+def test_a_sleep_in_the_callers_process_gives_a_stalled_load_up(cluster, engine, keys):
+    engine(cluster.owners[3]).store(keys)
+    busy = engine(cluster.owners[0], PATIENT | {"timeout": 3600})
+    request, load = busy.new_request(), BlockCache.load
+
+    def load_from_afar(cache, names, *arguments):  # A local hit would not need the owner.
+        return load(cache, [b"far " + each for each in names], *arguments)
+
+    with ThreadPoolExecutor(1) as caller, ExitStack() as stack:
+        stack.enter_context(mock.patch.object(BlockCache, "load", load_from_afar))
+        with held_up("load") as is_waiting:
+            busy.manager.commit_hits(busy.look_up(keys, request), request)
+            wait_until(lambda: [busy.step(request), is_waiting()][1], "a load has begun")
+            stack.enter_context(cluster.owners[0].paused())
         busy.watcher.resets.is_vllms_own = True
         assert caller.submit(busy.scheduler.reset_prefix_cache, True, True).result(PATIENCE)
-    assert len(engine(cluster.owners[3]).load(keys)) == 0
 
 
 def test_nothing_is_saved_after_a_write_that_comes_with_no_call(cluster, engine, keys):

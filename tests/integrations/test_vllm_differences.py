@@ -110,6 +110,12 @@ def test_a_patch_that_is_made_with_another_number_parts_engines(start, monkeypat
         assert start(0).run(TOKENS) == 0
 
 
+def test_a_hook_on_all_layers_parts_engines(start):
+    start(0).run(TOKENS)
+    with torch.nn.modules.module.register_module_forward_hook(lambda *_: None):
+        assert start(3).run(TOKENS) == 0
+
+
 @known_bug("K12")
 def test_a_patch_of_a_constant_parts_engines(start, monkeypatch):
     start(0).run(TOKENS)

@@ -1,5 +1,6 @@
 """A caller in the engine's process goes on after a Ctrl-C, for which vLLM drops a step's output."""
 
+from concurrent.futures import wait
 from contextlib import nullcontext
 from unittest import mock
 
@@ -8,7 +9,7 @@ from test_vllm_connector import CHUNK, TOKENS, failing_loads, held_up, model, st
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
-from poolkv.integrations.vllm.connector._worker import wait_for_transfers
+from poolkv.integrations.vllm.connector._worker import _side_of
 
 # ruff: noqa: F811
 
@@ -17,6 +18,11 @@ either_way = pytest.mark.parametrize("overlap_steps", [False, True])
 
 def end_transfers(engine):
     engine.scheduler.poolkv_watcher.call_workers(wait_for_transfers)
+
+
+def wait_for_transfers(worker):
+    side = _side_of(worker)
+    wait([*side._loads.values(), *side._saves.values()])
 
 
 def interrupt_a_step(engine):

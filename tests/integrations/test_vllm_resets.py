@@ -33,7 +33,7 @@ def server_around(engine):
 
 
 def without_waiting():
-    return mock.patch.multiple(_worker.WorkerSide, wait_for_transfers=None, recall_pages=None)
+    return mock.patch.multiple(_worker.WorkerSide, recall_pages=None)
 
 
 @pytest.mark.parametrize("overlap_steps", [False, True])
@@ -101,7 +101,6 @@ def test_a_reset_in_the_callers_process_does_not_wait_for_the_store(start, trans
     with (
         held_up(transfer) as is_waiting,
         mock.patch.object(_worker, "wait", refuse_to_wait),
-        mock.patch.object(_loan, "wait", refuse_to_wait),
     ):
         engine.add(TOKENS, 3)
         engine.step_until(is_waiting, "a transfer has begun")
@@ -109,25 +108,19 @@ def test_a_reset_in_the_callers_process_does_not_wait_for_the_store(start, trans
 
 
 @pytest.mark.parametrize("device", [lambda: None, LateDevice], ids=["host", "device"])
-@pytest.mark.parametrize("transfer", ["load", "save"])
-def test_a_reset_in_the_callers_process_gives_a_stalled_transfer_up(
-    start, monkeypatch, transfer, device
-):
+def test_a_reset_in_the_callers_process_gives_a_stalled_load_up(start, monkeypatch, device):
     """It goes on once its pages are another's. The model checks each slot that it attends to."""
     monkeypatch.setattr(_worker, "Mover", lambda *arguments: Mover(*arguments, device()))
-    monkeypatch.setattr(_loan, "wait", lambda _saves, _timeout: None)  # That time passes at once.
-    monkeypatch.setattr(_worker, "wait", None)
-    if transfer == "load":
-        start(0).run(TOKENS)
+    start(0).run(TOKENS)
     engine = start(3, settings=PATIENT | {"threads": 1}, pages=33)
-    with held_up(transfer) as is_waiting:
+    with held_up("load") as is_waiting:
         first = engine.add(TOKENS, 3)
         engine.step_until(is_waiting, "a transfer has begun")
         assert engine.scheduler.reset_prefix_cache(reset_running_requests=True)
         engine.scheduler.finish_requests(first.request_id, RequestStatus.FINISHED_ABORTED)
         other = engine.add(prompt("another", len(TOKENS)), 60)
         engine.step_until(lambda: other.num_output_tokens, "another has the pages")
-    wait_until(lambda: not is_moving(transfer), "the stalled transfer has ended")
+    wait_until(lambda: not is_moving("load"), "the stalled transfer has ended")
     engine.drain()
     assert other.num_output_tokens == 60
     start(0).run(TOKENS)

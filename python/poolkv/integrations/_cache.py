@@ -110,8 +110,6 @@ class BlockCache:
         self.lookup_timeout = settings.lookup_timeout
         self.timeout = settings.timeout
         self.namespace = settings.namespace
-        self.saved_at = 0.0
-        """When the store last took a block."""
         self._socket = settings.socket
         self._prefix = f"{self.namespace}\0".encode()
         is_plain = _PLAIN_NAMESPACE.fullmatch(self.namespace)
@@ -228,10 +226,7 @@ class BlockCache:
         def write(store: poolkv.Client) -> list[bool]:
             keys = self._keys(store, names, deadline.left())
             left = deadline.left()
-            saved = self._succeeded(store.save(keys, blocks, left, patience=left))
-            if any(saved):
-                self.saved_at = time.monotonic()
-            return saved
+            return self._succeeded(store.save(keys, blocks, left, patience=left))
 
         return self._ask("write", write, deadline, [False] * len(names))
 

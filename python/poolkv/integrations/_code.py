@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
-from importlib.metadata import entry_points
+from importlib.metadata import distributions, entry_points
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -62,7 +62,7 @@ def digest_code(engine: str, *plugin_groups: str) -> dict[str, str]:
     packages = {engine, *(each.partition(".")[0] for each in plugins if each in sys.modules)}
     packages.discard("poolkv")
     imported = {each for package in packages for each in imports_of(package)}
-    libraries = {*filter(_may_compute_pages, imported - packages)}
+    libraries = {*filter(_may_compute_pages, (imported & _installed_packages()) - packages)}
     named_packages.update([engine, *libraries & imports_of(engine)])
     return {name: _digest_package(name, name in libraries) for name in packages | libraries}
 
@@ -135,6 +135,16 @@ def _digest_package(name: str, is_library: bool) -> str:
         files = {each: files[each] for each in installed}
     with ThreadPoolExecutor(_HASHING_THREADS) as threads:
         return fingerprint(dict(zip(files, threads.map(_digest_file, files.values()), strict=True)))
+
+
+@cache
+def _installed_packages() -> frozenset[str]:
+    """Not a script beside the launcher, nor Transformers' cache of remote code."""
+    files = (each for folder in sys.path for each in _installed_in(folder))
+    listed = (each.read_text("top_level.txt") or "" for each in distributions())
+    return frozenset({each.partition("/")[0].partition(".")[0] for each in files}).union(
+        *map(str.split, listed)
+    )
 
 
 def _installed_beside(files: dict[str, Path]) -> set[str]:

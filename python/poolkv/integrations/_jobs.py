@@ -76,8 +76,8 @@ class Jobs(Generic[Tag]):
             os.eventfd_read(self.fd)
         return [self._finished.get_nowait() for _ in range(self._finished.qsize())]
 
-    def unfinished_saves(self) -> list[Future[None]]:
-        return self._saves.unfinished()
+    def wait_for_saves(self) -> None:
+        wait(self._saves.unfinished())
 
     def wait_for_all(self) -> None:
         wait(self._others.unfinished() + self._saves.unfinished())

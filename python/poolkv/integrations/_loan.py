@@ -4,16 +4,13 @@ from __future__ import annotations
 
 import select
 import threading
-from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import Future, wait
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
 import poolkv
-from poolkv.integrations._cache import BlockCache, Deadline
-
-_LEAST_PATIENCE = 0.5  # Seconds. A sound save may take longer than a short `lookup_timeout`.
+from poolkv.integrations._cache import Deadline
 
 _of_thread = threading.local()
 
@@ -91,11 +88,3 @@ class _Calls:
 
     def __getattr__(self, method: str) -> Any:
         return partial(self._call, method)
-
-
-def wait_unless_stalled(saves: Collection[Future[Any]], cache: BlockCache) -> None:
-    """So that a reset in a healthy fleet costs no block."""
-    seen = None
-    while seen != cache.saved_at and not all(each.done() for each in saves):
-        seen = cache.saved_at
-        wait(saves, max(cache.lookup_timeout, _LEAST_PATIENCE))

@@ -7,12 +7,14 @@ from __future__ import annotations
 
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial, partialmethod
 from inspect import getattr_static
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
+
+import torch
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_module, file_of, imports_of, named_packages
@@ -48,6 +50,9 @@ def find_patches() -> dict[str, str]:
             if (foreign and id(value) not in passed_on) or _displaces_a_def(module, name, value):
                 facts = [[_describe(each), _numbers_in(each)] for each in foreign or parts]
                 patches[f"{module}.{name}"] = fingerprint(facts)
+    for name in ("_global_forward_pre_hooks", "_global_forward_hooks"):
+        if hooks := _of_others(getattr(torch.nn.modules.module, name).values()):
+            patches[name] = fingerprint(hooks)
     return patches
 
 
@@ -55,7 +60,11 @@ def find_hooks(layer: Any) -> list[object]:
     """What others than the engine and its libraries have added to this one layer."""
     own = vars(layer)
     added = [*own["_forward_pre_hooks"].values(), own.get("forward")]
-    parts = (part for each in (*added, *own["_forward_hooks"].values()) for part in _unwrap(each))
+    return _of_others([*added, *own["_forward_hooks"].values()])
+
+
+def _of_others(hooks: Iterable[object]) -> list[object]:
+    parts = (part for each in hooks for part in _unwrap(each))
     return [
         _describe(each)
         for each in parts

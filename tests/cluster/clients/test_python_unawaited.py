@@ -106,16 +106,16 @@ async def a_shielded_task_under_a_timeout(make):
     await under_a_timeout(lambda: [asyncio.shield(in_turn(make()))])
 
 
-LEAVE_THEM_UNAWAITED = [
+END_THEM = [
     before_a_helper_starts,
     before_helpers_get_to_them,
     under_a_timeout,
     after_a_ctrl_c,
     handed_on_later,
-    through_an_attribute,
-    through_a_queue,
+    beside_an_onlooker,
 ]
-LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout, beside_an_onlooker]
+LEAVE_THEM_UNAWAITED = [through_an_attribute, through_a_queue]
+LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout]
 
 
 @pytest.fixture
@@ -132,7 +132,7 @@ async def ended(queue, calls):
 
 @pytest.fixture
 def cancel_and_reuse(cluster, store, buffers):
-    def run(cancelled, call):
+    def run(cancelled, call, tidies_up=True):
         calls = []
 
         def make():
@@ -145,6 +145,8 @@ def cancel_and_reuse(cluster, store, buffers):
                     await cancelled(make)
                 for buffer in buffers.values():
                     buffer[:] = b"later"
+            if tidies_up:
+                await asyncio.gather(*calls, return_exceptions=True)
             await ended(queue, calls)
             await asyncio.gather(
                 *asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True
@@ -157,11 +159,16 @@ def cancel_and_reuse(cluster, store, buffers):
     return run
 
 
+def get_behind_a_miss(queue, name, buffer):
+    """A local hit would not need the owner."""
+    return queue.get_many_into(["absent", name], [[], buffer], timeout=None)
+
+
 def put(queue, name, buffer):
     return queue.put(name, buffer, timeout=None)
 
 
-@pytest.mark.parametrize("cancelled", LEAVE_THEM_UNAWAITED + LEAVE_THEIR_TASKS_RUNNING)
+@pytest.mark.parametrize("cancelled", END_THEM + LEAVE_THEM_UNAWAITED + LEAVE_THEIR_TASKS_RUNNING)
 def test_a_write_saves_only_the_bytes_that_it_was_given(
     elsewhere, buffers, cancel_and_reuse, cancelled
 ):
@@ -182,18 +189,25 @@ def test_a_shielded_task_finishes_the_calls_that_it_was_given(store, buffers, ca
 
 
 @pytest.mark.parametrize(
-    "cancelled",
-    LEAVE_THEM_UNAWAITED
-    + [pytest.param(each, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
+    ("cancelled", "tidies_up"),
+    [(each, True) for each in END_THEM]
+    + [(each, False) for each in LEAVE_THEM_UNAWAITED]
+    + [pytest.param(each, True, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
+    + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
 )
-def test_a_read_leaves_reused_buffers_alone(elsewhere, buffers, cancel_and_reuse, cancelled):
-    def get_behind_a_miss(queue, name, buffer):  # A local hit would not need the owner.
-        return queue.get_many_into(["absent", name], [[], buffer], timeout=None)
-
+def test_a_read_leaves_reused_buffers_alone(
+    elsewhere, buffers, cancel_and_reuse, cancelled, tidies_up
+):
     assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
-    cancel_and_reuse(cancelled, get_behind_a_miss)
+    cancel_and_reuse(cancelled, get_behind_a_miss, tidies_up)
     with promise():
         assert [*buffers.values()] == [b"later"] * len(buffers)
+
+
+def test_a_shielded_task_finishes_the_reads_that_it_was_given(elsewhere, buffers, cancel_and_reuse):
+    assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
+    cancel_and_reuse(a_shielded_task_under_a_timeout, get_behind_a_miss)
+    assert [*buffers.values()] == [b"value"] * len(buffers)
 
 
 @pytest.mark.parametrize("spare", [asyncio.shield, asyncio.ensure_future])
@@ -289,7 +303,14 @@ def test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought(store, key
         assert (asyncio.run(restore(queue)), buffer) == ([], b"given")
 
 
-@pytest.mark.parametrize("wrap", [lambda call: asyncio.wait_for(call, 1), asyncio.gather])
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        lambda call: asyncio.wait_for(call, 1),
+        asyncio.gather,
+        lambda call: asyncio.wait_for(in_turn([call]), 1),
+    ],
+)
 def test_a_burst_of_calls_does_not_freeze_the_loop(store, key, wrap):
     store.put(key, bytes(100), timeout=PATIENCE)
 

@@ -13,6 +13,7 @@ from vllm_servers import ENVIRONMENT, on_poolkv
 pytestmark = pytest.mark.timeout(1800)
 
 CODE = """
+import torch
 from transformers import LlamaForCausalLM, LlamaModel
 class OwnModel(LlamaModel):
     pass

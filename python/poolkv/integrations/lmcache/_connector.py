@@ -43,7 +43,6 @@ from poolkv.integrations.vllm.connector._refusals import check_config, require, 
 from poolkv.integrations.vllm.connector._saves import Saves
 from poolkv.integrations.vllm.weights.facts import plain
 from poolkv.integrations.vllm.weights.hashes import describe
-from poolkv.integrations.vllm.weights.resets import Reset
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
 
 # A request or a reset waits for a transfer for so many of LMCache's `heartbeat_interval`.
@@ -230,7 +229,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             self._lost.on_workers_idle()
         return have_ended
 
-    def _end_or_give_up(self, _reset: Reset) -> None:
+    def _end_or_give_up(self) -> None:
         if not self._end_transfers(self._patience if self._awaits_transfers() else 0):
             self._lost.on_workers_stalled()
 

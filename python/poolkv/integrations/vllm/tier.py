@@ -20,7 +20,7 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, Tra
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
 from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
-from poolkv.integrations._loan import Loan, UnderLoan, wait_unless_stalled
+from poolkv.integrations._loan import Loan, UnderLoan
 from poolkv.integrations.vllm.weights.refusals import refuse_untrue_hashes
 from poolkv.integrations.vllm.weights.resets import Reset
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
@@ -154,9 +154,9 @@ class PoolKVTier(SecondaryTierManager):
         return reset.includes_connector and bool(self._transfers)
 
     def _take_back_chunks(self, reset: Reset) -> None:
-        """In its caller's process. A clear waits, or a save could come after it."""
-        if self._holds_up(reset) and not reset.clears_pool:
-            wait_unless_stalled(self._jobs.unfinished_saves(), self._cache)
+        """In its caller's process, so that `drain_jobs` waits for no load."""
+        if self._holds_up(reset):
+            self._jobs.wait_for_saves()
             self._loan.recall()
             self._loan = Loan()
 

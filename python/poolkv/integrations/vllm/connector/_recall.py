@@ -17,7 +17,7 @@ class PageRecall:
         provenance: Provenance,
         saves: Saves,
         is_loading: Callable[[], bool],
-        end_transfers: Callable[[Reset], object],
+        end_transfers: Callable[[], object],
     ) -> None:
         """After `end_transfers`, only transfers that were given up may touch a page."""
         self._scheduler = watcher.scheduler
@@ -48,7 +48,7 @@ class PageRecall:
         """
         if not self._could_reset(reset.preempts_all):
             return
-        self._end_transfers(reset)
+        self._end_transfers()
         self._saves.end_awaited()
         self._provenance.drop_loads()
         # For a connector's sake vLLM keeps pages until it has heard that their last step has ended.

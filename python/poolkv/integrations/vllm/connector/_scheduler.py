@@ -34,10 +34,8 @@ from poolkv.integrations.vllm.connector._worker import (
     recall_pages,
     share_saves,
     start_saves,
-    wait_for_transfers,
 )
 from poolkv.integrations.vllm.weights.facts import plain
-from poolkv.integrations.vllm.weights.resets import Reset
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
 
 _log = logging.getLogger("vllm.poolkv")
@@ -223,10 +221,8 @@ class SchedulerSide:
         tokens = self._settings.chunk_tokens
         return Chunking(groups, tokens, self._pool.hash_block_size, lookahead)
 
-    def _end_transfers(self, reset: Reset | None = None) -> bool:
-        """A clear waits for them, or a save that was given up could come after it."""
-        must_wait = reset is not None and reset.clears_pool
-        self._watcher.call_workers(wait_for_transfers if must_wait else recall_pages)
+    def _end_transfers(self) -> bool:
+        self._watcher.call_workers(recall_pages)
         self._orders.loads = {request_id: [] for request_id in self._orders.loads}
         return True
 

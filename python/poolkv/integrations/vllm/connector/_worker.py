@@ -10,7 +10,6 @@ from typing import Any
 import torch
 
 from poolkv.integrations._cache import BlockCache
-from poolkv.integrations._loan import wait_unless_stalled
 from poolkv.integrations.paged import Mover
 from poolkv.integrations.vllm.connector._messages import Orders, Report, Shard, Value
 from poolkv.integrations.vllm.connector._shards import Shards
@@ -19,16 +18,12 @@ _sides: weakref.WeakValueDictionary[tuple[str, int], WorkerSide] = weakref.WeakV
 
 
 def share_saves(worker: Any, holders: dict[Shard, list[int]]) -> None:
-    """The scheduler calls this and the next three in each worker, between steps."""
+    """The scheduler calls this and the next two in each worker, between steps."""
     _side_of(worker).holders = holders
 
 
 def start_saves(worker: Any, saves: dict[int, list[Value]]) -> None:
     _side_of(worker).start_saves(saves)
-
-
-def wait_for_transfers(worker: Any) -> None:
-    _side_of(worker).wait_for_transfers()
 
 
 def recall_pages(worker: Any) -> None:
@@ -67,16 +62,10 @@ class WorkerSide:
         for number, values in saves.items():
             self._saves[number] = self._mover.save(self.shards.to_save(values, self.holders))
 
-    def wait_for_transfers(self) -> None:
-        """Afterwards neither a thread nor a step that was under way touches a page."""
-        wait(self._loads.values())
-        wait(self._saves.values())
-        self._mover.wait_for_steps()
-
     def recall_pages(self) -> None:
-        """The same, but it gives up the loads, and the saves of a silent store."""
+        """Gives up the loads. Afterwards neither a thread nor an earlier step touches a page."""
         self._mover.wait_for_steps()
-        wait_unless_stalled(self._saves.values(), self._cache)
+        wait(self._saves.values())
         self._mover.recall_pages()
 
     def take_loads(self) -> tuple[set[str], set[str]]:
