@@ -18,12 +18,14 @@ Contents contents_of(ByteSpan batch) {
   Contents contents;
   std::ignore = decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
     const auto* request = std::get_if<protocol::ShardRequest>(&message);
-    const bool is_lookup = request != nullptr
-                               ? std::holds_alternative<protocol::Lookup>(request->body)
-                               : std::holds_alternative<protocol::QuorumLookup>(message);
+    const auto* quorum = std::get_if<protocol::QuorumLookup>(&message);
     const auto* chain = std::get_if<protocol::ProbeChain>(&message);
     ++contents.messages;
-    contents.lookups += chain != nullptr ? chain->keys.size() : is_lookup ? 1 : 0;
+    if (request != nullptr && std::holds_alternative<protocol::Lookup>(request->body)) {
+      ++contents.lookups;
+    }
+    contents.lookups += quorum != nullptr ? count_keys(*quorum) : 0;
+    contents.lookups += chain != nullptr ? chain->keys.size() : 0;
   });
   return contents;
 }

@@ -117,12 +117,12 @@ TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {
   EXPECT_FALSE(shedder.admit_reads(1));
 }
 
-TEST(LoadShedder, ALapIsCutShortInTheMidstOfAFrame) {
+void expect_a_cut_after_frames_of(int usual_reads) {
   constexpr Duration kReadCost = 200us;
   LoadShedder shedder;
   uint64_t last_lap = 0;
   Time now{1s};
-  for (const int reads : {100, 100, 100, 10'000}) {
+  for (const int reads : {usual_reads, usual_reads, usual_reads, 10'000}) {
     const Time began = now;
     shedder.begin_visit(last_lap, 1, now);
     shedder.begin_frame(now, reads * 32);
@@ -130,9 +130,17 @@ TEST(LoadShedder, ALapIsCutShortInTheMidstOfAFrame) {
     for (; served < reads && shedder.admit_reads(1); ++served) {
       now += kReadCost;
     }
-    EXPECT_GE(served, 100);
+    EXPECT_GE(served, usual_reads);
     EXPECT_LE(now - began, LoadShedder::kLongestLap + kReadCost);
   }
+}
+
+TEST(LoadShedder, ALapIsCutShortInTheMidstOfAFrame) {
+  expect_a_cut_after_frames_of(100);
+}
+
+TEST(LoadShedder, ALapIsCutShortInTheFirstLargeFrameToo) {
+  expect_a_cut_after_frames_of(6);
 }
 
 TEST(UsualCheckInReply, AnswersOnlyWhereNeitherSideHasNews) {

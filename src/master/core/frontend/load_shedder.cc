@@ -27,6 +27,8 @@ constexpr Duration kMostOverrun = 125ms;
 
 // In a frame with fewer, the frame itself costs more than they do.
 constexpr int kReadsThatShowTheirCost = 16;
+// Until there have been such frames, or the first of an overload would seem to cost nothing.
+constexpr int kReadsForAFirstGuess = 4;
 
 constexpr int kStallsByChance = 2;  // In one lap.
 
@@ -63,7 +65,8 @@ void LoadShedder::end_round(Time now) {
     frame = longest_frame_;
   }
   length_ += frame;
-  if (const int reads = std::exchange(reads_in_frame_, 0); reads >= kReadsThatShowTheirCost) {
+  const int enough = last_read_costs_.back() > 0s ? kReadsThatShowTheirCost : kReadsForAFirstGuess;
+  if (const int reads = std::exchange(reads_in_frame_, 0); reads >= enough) {
     std::shift_right(last_read_costs_.begin(), last_read_costs_.end(), 1);
     last_read_costs_.front() = frame / reads;
   }
