@@ -4,4 +4,4 @@
 
 **The cause.** `fill_pools` leaves its pins until the end of a round. A procedure of the operator's in that round waited for health, which pools full of pins cannot reach.
 
-**The fix.** Before any wait for health that begins a procedure, the harness deletes those pins.
+**The fix.** No procedure begins while they are there, as after a lost pool. A first fix deleted them, which spared the round's other faults their full pools.

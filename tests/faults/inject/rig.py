@@ -84,9 +84,9 @@ class Rig:
             yield daemons
 
     def require_health(self):
-        if self._lost_machines or self._damaged_disks:
+        """The ballast stays for the rest of its round, and no fleet is healthy meanwhile."""
+        if self._lost_machines or self._damaged_disks or self.has_ballast:
             raise Unsuitable
-        self._drop_ballast()
         self.cluster.await_health()
 
     def await_disks(self):
