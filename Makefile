@@ -44,7 +44,7 @@ CTEST_FLAGS = --output-on-failure --no-tests=error -j $(TEST_JOBS)
 CTEST = ctest --test-dir $(BUILD) $(CTEST_FLAGS)
 CLUSTER_TESTS := tests/cluster
 MODELS := ^(sim|spec_)
-SABOTAGED := poolkv-sim consensus_test cores_test master_test client_test pool_test disk_test
+SABOTAGED := poolkv-sim consensus_test cores_test master_test client_test pool_test disk_test space_test
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 # The engines' 6 GB take pip minutes, and uv seconds.
 UV_INSTALL = $(VENV)/bin/uv pip install --quiet --system-certs --no-deps --python $(@D)/bin/python

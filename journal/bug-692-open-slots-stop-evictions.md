@@ -8,6 +8,6 @@
 
 **The fix.** Only those do.
 
-**The cost.** A flood's undecided puts evict values without a quota, as in 0.2. The unit test that asked for the stall now asks for that.
+**The cost.** A flood's undecided puts evicted values without a quota, as in 0.2. [K31's second fix](bug-K31-a-flood-evicts-within-a-quota.md) bounds that, and puts back the unit test that this fix had inverted.
 
-**The test.** `test_a_batch_of_slots_does_not_wait_for_its_own_commit`
+**The test.** `test_a_client_gets_its_third_of_the_pool_in_slots`

@@ -14,7 +14,7 @@ A leader's figures are old, and other shards' leaders act on them too. So the ta
 **The cost.** A `Repair` has one more field. Beyond 80% of a pool, pinned copies may move with no fault, are told as `repair` events, and may evict unpinned values where they arrive.
 Relief waits until [every missing copy has been tried](bug-104-no-relief-while-stuck.md).
 
-**While it is away.** Puts were still refused while the owner drained or restarted, if its pins filled the others. Now those [stop at 80%](bug-K3-drains-evict.md) while it is expected back.
+**While it is away.** Puts were still refused while the owner drained or restarted, if its pins filled the others. Now those [stop at 80%](bug-K3-drains-evict.md) while it is expected back, unless all of them fit.
 So does a drain whose pins cannot all fit, since to fill the pools would free nobody. That holds with R = 1 too, and before `upgrade finish`.
 The tests are `test_other_hosts_can_put_while_an_owner_with_many_pins_stops` and `test_a_drain_that_cannot_end_leaves_room_for_puts`.
 More pins then have one copy during a restart. After a crash, or a minute's absence, pins' copies still come before puts: the pools are then full.

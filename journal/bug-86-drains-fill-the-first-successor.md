@@ -29,7 +29,7 @@ so one that has finished with the first owner waits for the others. An owner kee
 found that the next one's pins then took their room. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
 takes longer than that to move passes for such a one, and then all move together, as before.
 The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`,
-and for the unpinned values `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` and `Space.CountsUnpinnedValuesTooAmongThoseThatADrainMustMove`.
+and for the unpinned values `Drains.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` and `Space.CountsUnpinnedValuesTooAmongThoseThatADrainMustMove`.
 
 **When all are stuck.** If a second owner stood still meanwhile, in a fleet that was 70% pinned, its copies took the successor's room, and no owner could go. With R = 1 none ever could.
 The room was there, but in the pools of stopping owners, which took no copies. Now one whose time is over, and whose copies have not moved for ten seconds, says that it is *stuck*.
@@ -41,4 +41,4 @@ It needs format 12. A whole fleet without disks that is stopped and left alone n
 Draining the oldest owner first: it may be too large for the added machine, while another would fit.
 
 A tester of those turns found that an owner with no pins, which is first in line, passed for stuck while there was no room at all, so that all moved at once when a machine came. No room now stops that clock too,
-and `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` asks for it.
+and `Drains.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` asks for it.

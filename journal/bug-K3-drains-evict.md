@@ -8,20 +8,21 @@ Eight owners that stopped in turn lost 3 to 4% of their unpinned values.
 **The cause.** Leaders treated every drain as a farewell, and every copy as urgent. But most stops are restarts, and most copies are *spare*: a live owner has the value too.
 The same mistake filled pools with pins, which is [bug 70](bug-70-pins-stay-heaped.md).
 
-**The fix.** An owner says whether an operator has drained it. If not, it is *expected back*, while it stops and for 60 s more. `Repairer::terms_for` then says what a new copy may cost:
+**The first fix** let a stop evict nothing for a spare copy, while its owner was *expected back*: during the stop, and for 60 s more. That was worse than the bug. In a full fleet nearly all of the owner's values
+had one copy for that minute, and one crash lost those that the two had shared, hot or cold. So it was with pins, once the others were 80% pinned. Promise O5 says that a stop moves the values.
 
-| The copy | May evict | May pin a pool beyond 80% |
-|---|---|---|
-| Is spare, and unpinned or on the stopping owner's disk | No | No |
-| Is a spare pin, with no such disk | Yes | No |
-| Is a last one, or its holder has crashed, is overdue or is being retired | Yes | Unless that drain cannot end |
+**The bytes cannot fit.** N pools that are a share f full hold N·f pools of copies, and N − 1 remain. Above f = 1 − 1/N, either values end or they lack copies. An eviction is committed, takes the coldest values and no pin,
+and is what a full cache does all day. A loss is none of these. So the copies matter more.
 
-The leader chooses by those terms, and the target checks them again, since the leader's figures are old. A shard that has nothing more to move tells the owner, which then need not wait out its `--drain-timeout`.
+**The fix** is one rule, in `Repairer::terms_for`: a stop leaves every value all its copies, whatever must be evicted for that, and a spare copy that stays on the owner's closed disk counts as one.
+So an owner without a disk drains as if an operator had ordered it, and [evicts only what has room nowhere](bug-681-restarts-of-full-pools-evict.md).
+One with a disk moves its spare pins while another disk has room, up to 80% of that pool. Beyond that the two halves of G31 conflict, and the values outlast the stop. `NoMoreMoves` then spares it its `--drain-timeout`.
 
-**Tests.** `DeparturesTest.*`, `test_a_rolling_restart_ends_and_evicts_nothing` at 85%, and `test_stops_in_turn.py`.
+If the pins cannot all fit, no rule keeps O5. They then stop at 80% while the owner is expected back, as [bug 70](bug-70-pins-stay-heaped.md) requires, and it stays for its whole timeout.
 
-**The cost.** Format 12 has three more hints and `NoMoreMoves`, so stops evict as before until `upgrade finish`. In a full fleet, values that find no spare room have one live copy for up to a minute after a stop.
-A crash in that minute loses the unpinned ones that the two owners shared: one owner's values over the number of the others, where the drain used to evict about half as many as that owner had, each time. Pins have a second copy meanwhile, in a pool or on the closed disk, unless the others are 80% pinned.
+**Tests.** `DeparturesTest.*`, `test_a_crash_just_after_a_stop_loses_nothing`, `test_a_rolling_restart_ends_and_evicts_nothing` and `test_stops_in_turn.py`.
+
+**The cost.** The first stop in a full fleet without disks evicts one pool's worth of copies. Pins that just fit can fill the other pools, whose puts are refused until the owner is back. Before `upgrade finish`, stops evict as in 0.2.
 
 **What no fix can reach.** An owner that is retired, or stays away, takes its room along. Either values are evicted, or they stay short of copies.
 And a pin's last live copy must move, even to a full disk, since a machine that goes for good sends the same signal. So owners with full disks that stop in turn still evict for those. Stopped together, they move none.

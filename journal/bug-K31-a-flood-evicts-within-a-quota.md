@@ -11,9 +11,12 @@ must not stop a host. After that they went, even for the flood itself.
 before the next victim, that victim stays, however long it takes. Only a fetch, a repair or a put that ranks no lower may evict it, after 2 s, and no more than it needs.
 Those also stand ahead of the flood in the line for room.
 
-**The tests.** `test_a_floods_open_slots_evict_nothing_within_a_quota`, and the three with `UndecidedPuts` in their names in quotas_test.cc.
+**The tests.** `test_a_floods_open_slots_evict_nothing_of_others`, and those with `UndecidedPuts` in their names in quotas_test.cc.
 
 **The cost.** Such a flood is refused where it used to evict. A namespace over its quota waits behind the others for room.
 
-**What remains.** Up to an eighth of a pool may be undecided before this rule holds, or a pool that is full of protected values would refuse all others. Until
+**The second fix.** [Bug 692](bug-692-open-slots-stop-evictions.md) took values without a quota out of this rule, so a flood's open slots could evict them all. They now stay once a third of the pool is undecided
+and beyond its quota. Only the flood waits: others evict what they need at once. No smaller share is possible, since a client may open that many slots before it commits one, and their room must come from somebody.
+
+**The limits.** Up to an eighth of a pool may be undecided before this rule holds, or a pool that is full of protected values would refuse all others. Until
 `poolkv upgrade finish`, other holders do not learn the namespace, and treat the put as a repair.

@@ -20,7 +20,7 @@ The median p99 is within the old range, and the worst is 12% above it. That is o
 - A reboot waits without limit for an owner that has last copies.
 - While an owner is away, pins under a quota wait for 8 s after each change of the root's leader.
 - A killed worker's `in_place` slots keep their room for 30 s.
-- In a full fleet, a stop leaves values with one live copy for up to a minute, where it used to evict others ([K3](bug-K3-drains-evict.md)).
+- A stop leaves a pin with one live copy, and one on the closed disk, if the other disks are full ([K3](bug-K3-drains-evict.md)).
 - A stop with a disk takes a round trip more, or 1.5 s if another holder is silent. Masters that stop together take 2 s more.
 - An owner that has seen a false history stops a group until it gets `--fresh`, even after a reboot. Each syncs a small file up to once a second.
 - Clients of 0.2 verify every view. The second CRC makes a checksum 17 to 25% slower, and a copy of 256 KiB up to 3%. A master's record has 72 bytes, and not 64.

@@ -1,5 +1,3 @@
 # Seeds that have failed, and are not traced
 
-| Commit | Flags of `poolkv-sim` | Failure |
-|---|---|---|
-| 7ae8dece | `--overload --seed 888048`, and 888060 | An overload costs an owner a lease, like bug 43. They were found among 80 seeds, so CI gives this mode no fresh ones. |
+There are none. The last two were [bug 735](bug-735-a-first-large-frame.md).

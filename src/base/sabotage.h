@@ -162,7 +162,13 @@ enum class Safeguard {
   kDoubtRecordsAfterLoss,  // Without masters, no record counts that is older than a death.
   kWriteInLaps,            // What has found no room on that disk is tried again.
   // What stops and repairs may cost the others.
-  kExpectStoppedBack,  // Nothing is evicted for a spare copy of an owner that may be restarting.
+  kExpectStoppedBack,  // An owner that may be restarting crowds no pool with pins that cannot fit.
+  kEvictForCopies,     // A stop leaves every value all its copies, even in a full fleet.
+  kSpareRoomFirst,     // A drain evicts only what has room nowhere.
+  kEvictByQuota,       // Namespaces go in the order of their quotas,
+  kCountUndecided,     // which their undecided puts count towards,
+  kStretchByQuota,     // also where a disk must free pages in a row.
+  kHearDrainsFirst,    // No drain crowds a pool by figures that are older than it.
   kCrowdOnlyToEnd,     // No drain fills pools with pins unless it can end.
   kMakeWayWhenStuck,   // Owners that cannot stop take the last copies of the oldest.
   kRepairInTurns,      // A source sends few repairs at once.

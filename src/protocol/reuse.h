@@ -93,17 +93,13 @@ struct Fill {
   HintSince<Format::k12, bool> is_retiring;
   // It cannot stop, since nobody takes its copies. So it takes those of others like it.
   HintSince<Format::k12, bool> is_stuck;
+  // A value of up to this size would end no other there.
+  HintSince<Format::k12, uint64_t> spare_bytes;
 };
 
 // Less than this comes and goes with every eviction.
 inline constexpr Percent kRoomOfAFullPool = 5;
 // All shards order by the same old news, so what can wait stops well short of a full pool or disk.
 inline constexpr Percent kAmpleRoom = 25;
-
-// Whether a copy that takes this share of the pool would end no other value.
-inline bool has_room_to_spare(const Fill& fill, Percent share) {
-  return *fill.disk == DiskHealth::kSound ? *fill.disk_room >= kAmpleRoom
-                                          : fill.room >= kRoomOfAFullPool + std::max<int>(share, 1);
-}
 
 }  // namespace poolkv::protocol

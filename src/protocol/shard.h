@@ -221,11 +221,9 @@ struct Repair {
   HintSince<Format::k12, bool> must_not_evict;  // or rather than evict for it.
 };
 
-// To a stopping owner: none of its copies in this shard has anywhere to go for now.
+// To an owner that leaves its values on its disk: nobody takes more of its pins in this shard.
 struct NoMoreMoves {
   static constexpr Format kSince = Format::k12;
-
-  bool is_only_of_pins = false;  // The leader takes the rest to be left to the owner's disk.
 };
 
 // The HoldingSums of the records that name this owner. It is also a grant on each of those that the

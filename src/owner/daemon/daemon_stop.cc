@@ -132,10 +132,6 @@ void Daemon::stop_when_drained() {
     spdlog::info("stopping: the disk has what is left, for the next start");
   } else if (is_drained) {
     spdlog::info("stopping: nothing is left to move");
-  } else if (now < *leave_by_) {
-    spdlog::warn(
-        "stopping: nobody has room to spare for the rest, which will be repaired from other "
-        "copies");
   } else {
     spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/sabotage.h"
 #include "owner/space/tuning.h"
 #include "pool/shared_index_writer.h"
 
@@ -34,7 +35,7 @@ size_t Space::most_blocks(uint64_t pool_bytes) {
 // ---- Allocation.
 
 std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now,
-                                      std::optional<protocol::NamespaceId> put_in) {
+                                      std::optional<protocol::NamespaceId> put_in, bool is_repair) {
   POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
   const uint32_t needed = footprint(size);
   if (!find_slot()) {
@@ -47,7 +48,9 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
       blocks_.add(slot, {*offset, now, size, needed, state, queue});
       put_in_[slot] = put_in;
       count_for_quota(slot, +1);
-      headroom_.note_allocated(needed, blocks_.total(Queue::kFetched).bytes, now);
+      // Or a pool could not take in what one of its size has held.
+      const bool counts_for_rate = !is_repair || surplus() < 0;
+      headroom_.note_allocated(needed, blocks_.total(Queue::kFetched).bytes, counts_for_rate, now);
       if (needed >= demand_.first_size) {
         slid_before_demand_ = slider_.bytes_passed();
       }
@@ -235,20 +238,20 @@ bool Space::has_many_pending() const {
   return blocks_.total(BlockState::kPending).bytes > pool_bytes() / kMostEvictedAhead;
 }
 
-// Whether much of the pool is undecided, and will go before this protected namespace once it is
-// saved. A repair or an older writer names no namespace, so theirs may be a flood's.
+// Whether much of the pool is undecided, and will go before this namespace once it is saved. A
+// repair or an older writer names no namespace, so against a quota theirs count as a flood's.
 bool Space::is_behind_pending(protocol::NamespaceId space) const {
   const QuotaOrder& quotas = policy_.quotas();
-  const uint64_t pending = blocks_.total(BlockState::kPending).bytes;
-  const uint64_t unnamed = pending - named_pending_bytes_;
-  return quotas.protects(space) &&
-         unnamed + quotas.pending_ahead_of(space) > pool_bytes() / kMostEvictedAhead;
+  const uint64_t ahead = quotas.pending_ahead_of(space);
+  const uint64_t unnamed = blocks_.total(BlockState::kPending).bytes - named_pending_bytes_;
+  return quotas.protects(space) ? unnamed + ahead > pool_bytes() / kMostEvictedAhead
+                                : ahead > pool_bytes() / kMostUndecidedOverQuota;
 }
 
 // A flood waits for its own room, however long that takes. But slots that nobody commits must not
 // stop those who are entitled to room, who in the end evict just what they need.
 bool Space::may_evict_from(protocol::NamespaceId space, Time now) {
-  if (!has_many_pending() || !is_behind_pending(space)) {
+  if (!has_many_pending() || !is_behind_pending(space) || !enforced(Safeguard::kCountUndecided)) {
     victims_were_in_turn_ = now;
     return true;
   }
@@ -256,8 +259,9 @@ bool Space::may_evict_from(protocol::NamespaceId space, Time now) {
   if (entitled == 0) {
     none_was_entitled_ = now;
   }
+  const Duration patience = policy_.quotas().protects(space) ? kVictimKeepsTurn : Duration{};
   return blocks_.total(Queue::kAsked).bytes < entitled &&
-         now >= std::min(victims_were_in_turn_, none_was_entitled_) + kVictimKeepsTurn;
+         now >= std::min(victims_were_in_turn_, none_was_entitled_) + patience;
 }
 
 std::optional<SlotId> Space::next_victim(Time now) {
@@ -303,6 +307,10 @@ protocol::Fill Space::fill() const {
   const uint64_t saved = pinned_footprint() + blocks_.total(BlockState::kSaved).bytes;
   return {percent_of(room, pool_bytes()), percent_of(pinned_footprint(), pool_bytes()),
           percent_of(saved, pool_bytes())};
+}
+
+uint64_t Space::spare_bytes() const {
+  return blocks_.layout().largest_size_in(std::max<int64_t>(surplus(), 0));
 }
 
 int64_t Space::surplus() const {

@@ -61,7 +61,8 @@ class Space {
   uint32_t footprint(uint32_t size) const { return blocks_.layout().footprint(size); }
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
   std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now,
-                                 std::optional<protocol::NamespaceId> put_in = {});
+                                 std::optional<protocol::NamespaceId> put_in = {},
+                                 bool is_repair = false);
   // Puts a predecessor's block where it lay. `next` is where the following one begins, which is
   // sooner than its footprint says if the pool has grown.
   void restore(SlotId slot, Extent extent, uint64_t next, BlockState state);
@@ -93,6 +94,7 @@ class Space {
 
   protocol::Room room(Time now) const;
   protocol::Fill fill() const;
+  uint64_t spare_bytes() const;  // Nothing need be evicted for a block of up to this size.
   // What the saved copies of this host's own puts take up.
   uint64_t own_bytes() const { return blocks_.own_bytes(); }
 

@@ -22,6 +22,9 @@ inline constexpr uint64_t kSizeMemory = 512;
 inline constexpr uint64_t kTolerableFragments = 32;
 // The most that is evicted ahead, for waiters or for a shard that does not answer.
 inline constexpr uint64_t kMostEvictedAhead = 8;
+// The most that undecided puts beyond a quota may take from values that have none. It is one
+// client's budget of slots, or a batch would wait for its own commit.
+inline constexpr uint64_t kMostUndecidedOverQuota = 3;
 // The most that cached copies which are read again may take from saved values.
 inline constexpr uint64_t kMostHotCopies = 64;
 

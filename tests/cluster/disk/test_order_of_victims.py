@@ -3,7 +3,7 @@
 import time
 
 from harness import KIB, MIB, PATIENCE, Cluster, metric, put_eventually, wait_until
-from reboots import Start, boot, shut_down
+from reboots import Start, boot, shut_down, start_with_disks
 
 BLOCK = 256 * KIB
 
@@ -87,3 +87,19 @@ def test_a_disk_uses_cleared_room_before_it_evicts(start_cluster: Start) -> None
     old.clear()
     fill(fleet, "new", BLOCK, 32)
     assert fleet.connect(0, "kept").contains_many(keys, timeout=PATIENCE).count(False) == 0
+
+
+def test_large_values_evict_nothing_within_a_quota(start_cluster: Start) -> None:
+    """Bug 701. The tenant's values lie all over the disks."""
+    fleet = start_with_disks(start_cluster, "128MiB")
+    fleet.tool("namespace", "set", "tenant", "--quota", "24MiB")
+    others, tenant = fleet.connect(0), fleet.connect(0, "tenant")
+    keys = [f"{number}" for number in range(4000)]
+    for number, key in enumerate(keys):
+        put_eventually(others if number % 8 else tenant, key, bytes(32 * KIB))
+    shut_down(fleet.owners)  # So that they are in no pool.
+    boot(fleet.owners)
+    fleet.tool("wait")
+    for number in range(32):
+        put_eventually(others, f"large {number}", bytes(4096 * KIB))
+        assert all(tenant.contains_many(keys[::8], timeout=20))

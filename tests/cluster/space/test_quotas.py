@@ -125,10 +125,11 @@ def test_a_flood_evicts_only_itself_through_restarts(start_cluster):
         assert all(read(calm, key) == BLOCK for key in keys)
 
 
-def test_a_floods_open_slots_evict_nothing_within_a_quota(start_cluster: Start) -> None:
+@pytest.mark.parametrize("quota", ["12MiB", "none"])
+def test_a_floods_open_slots_evict_nothing_of_others(start_cluster: Start, quota: str) -> None:
     """Bug K31."""
     cluster = start_cluster(masters=1, owners=2, pool_mib=32, flags=("--shards", 2))
-    cluster.tool("namespace", "set", "calm", "--quota", "12MiB")
+    cluster.tool("namespace", "set", "calm", "--quota", quota)
     cluster.tool("namespace", "set", "flood", "--quota", "4MiB")
     calm = cluster.connect(0, "calm")
     keys = put_blocks(calm, 10)

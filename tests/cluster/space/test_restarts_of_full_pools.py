@@ -1,24 +1,55 @@
-"""Bug 681: a restarted owner brings its room back, and yet repairs evict from full pools."""
+"""Bugs K3 and 681: a stop leaves every value all its copies, and evicts only what cannot fit."""
 
 import pytest
 
-from harness import KIB, payload, put_eventually
-from known_bugs import known_bug, promise
-from reboots import Start, boot, shut_down
+from harness import KIB, Cluster, payload, put_eventually
+from reboots import Start, boot, contents, cut_power, shut_down
+
+OWNERS = 5
+SIZE = 64 * KIB
+VALUES_PER_OWNER = 256  # With two copies each, they would fill its pool.
 
 
-@pytest.mark.parametrize("share", [0.85, pytest.param(1.3, marks=known_bug(681))])
-def test_a_rolling_restart_evicts_nothing(start_cluster: Start, share: float) -> None:
-    fleet = start_cluster(masters=1, owners=5, pool_mib=32, flags=("--shards", 6))
+def start_filled(
+    start_cluster: Start, share: float, pin: bool = False
+) -> tuple[Cluster, list[str]]:
+    fleet = start_cluster(masters=1, owners=OWNERS, pool_mib=32, flags=("--shards", 6))
     stores = fleet.connect_to_all()
-    keys = [f"{number}" for number in range(int(share * 5 * 256))]
+    keys = [f"{number}" for number in range(int(share * OWNERS * VALUES_PER_OWNER))]
     for number, key in enumerate(keys):
-        put_eventually(stores[number % 5], key, payload(key, 64 * KIB))
-    before = None
+        put_eventually(stores[number % OWNERS], key, payload(key, SIZE), pin=pin)
+    return fleet, keys
+
+
+def saved(fleet: Cluster, keys: list[str]) -> list[str]:
+    with fleet.owners[-1].connect() as store:
+        found = store.contains_many(keys, timeout=20)
+    return [key for key, is_found in zip(keys, found, strict=True) if is_found]
+
+
+@pytest.mark.parametrize(("share", "pin"), [(1.3, False), (0.72, True)])
+def test_a_crash_just_after_a_stop_loses_nothing(
+    start_cluster: Start, share: float, pin: bool
+) -> None:
+    fleet, keys = start_filled(start_cluster, share, pin)
+    with fleet.following_events() as events:
+        shut_down(fleet.owners[:1])
+        cut_power(fleet, fleet.owners[1:2])
+        boot(fleet.owners[:2])
+        fleet.tool("wait")
+        assert not {"loss", "gap"} & {each["event"] for each in events()}
+    if pin:
+        assert contents(fleet.owners[0], keys) == {key: payload(key, SIZE) for key in keys}
+
+
+@pytest.mark.parametrize("share", [0.85, 1.3])
+def test_a_rolling_restart_evicts_only_what_cannot_fit(start_cluster: Start, share: float) -> None:
+    fleet, keys = start_filled(start_cluster, share)
+    after_first_stop: list[str] = []
     for owner in fleet.owners:
         shut_down([owner])
-        before = before or sum(stores[-1].contains_many(keys, timeout=20))
+        after_first_stop = after_first_stop or saved(fleet, keys)
         boot([owner])
         fleet.tool("wait", owner.name)
-    with promise():
-        assert sum(stores[0].contains_many(keys, timeout=20)) == before
+    assert len(after_first_stop) > 0.9 * (OWNERS - 1) * VALUES_PER_OWNER
+    assert saved(fleet, keys) == after_first_stop

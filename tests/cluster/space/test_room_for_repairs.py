@@ -16,8 +16,8 @@ POOL_MIB = 32
 VALUE_BYTES = 64 * KIB
 
 
-def start_owners(hosts, numbers):
-    owners = [hosts.start_owner(host, MASTERS, pool_mib=POOL_MIB) for host in numbers]
+def start_owners(hosts, numbers, *flags):
+    owners = [hosts.start_owner(host, MASTERS, *flags, pool_mib=POOL_MIB) for host in numbers]
     for owner in owners:
         hosts.await_health(MASTERS, owner.name)
     return owners
@@ -33,7 +33,7 @@ def fill(hosts, owners, share, pin=False):
 
 
 @pytest.mark.parametrize(
-    ("count", "share", "pin"), [(8, 0.5, False), (8, 0.5, True), (8, 0.85, False), (3, 0.85, False)]
+    ("count", "share", "pin"), [(8, 0.5, False), (8, 0.5, True), (8, 0.85, False), (3, 0.64, False)]
 )
 def test_a_rolling_restart_ends_and_evicts_nothing(hosts, count, share, pin):
     hosts.found(MASTERS, "--shards", 6)
@@ -71,8 +71,16 @@ def killed(owner):
     owner.restart()
 
 
-@pytest.mark.parametrize("away", [killed, Node.paused])
-def test_pins_spread_again_when_an_owner_is_back(hosts, away):
+@contextmanager
+def stopped(owner):
+    owner.terminate()
+    yield
+    owner.restart()
+
+
+# A stop fills the others only if they can hold all its pins.
+@pytest.mark.parametrize(("away", "share"), [(stopped, 0.645), (killed, 0.7), (Node.paused, 0.7)])
+def test_pins_spread_again_when_an_owner_is_back(hosts, away, share):
     hosts.found(MASTERS, "--shards", 6)
     owners = [
         hosts.start_owner(host, MASTERS, "--drain-timeout", "0s", pool_mib=POOL_MIB)
@@ -80,7 +88,7 @@ def test_pins_spread_again_when_an_owner_is_back(hosts, away):
     ]
     for owner in owners:
         hosts.await_health(MASTERS, owner.name)
-    values = fill(hosts, owners, 0.7, pin=True)
+    values = fill(hosts, owners, share, pin=True)
     with away(owners[0]):
         wait_until(lambda: sum(share > 0.95 for share in pinned_shares(hosts)) == 2, "two are full")
     hosts.await_health(MASTERS, owners[0].name)
@@ -101,15 +109,15 @@ def await_last_move(hosts: Hosts) -> None:
 
 def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts: Hosts) -> None:
     hosts.found(MASTERS, "--shards", 6)
-    owners = start_owners(hosts, range(3))
+    owners = start_owners(hosts, range(3), "--drain-timeout", "10s")
     fill(hosts, owners, 0.7, pin=True)
     store = hosts.connect(owners[1])
     os.kill(owners[0].pid, signal.SIGTERM)
     await_last_move(hosts)
-    put_eventually(store, "while it stops", payload(0, 4 * MIB))
+    store.put("while it stops", payload(0, 4 * MIB))
     assert owners[0].exit_status() == 0
     time.sleep(5)  # Repairs have begun.
-    put_eventually(store, "while it is away", payload(1, 4 * MIB))
+    store.put("while it is away", payload(1, 4 * MIB))
 
 
 @pytest.mark.parametrize("replicas", [1, 2])

@@ -46,10 +46,14 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DirectReads.NoneTakes* DirectReads.ALoanEnds* DirectReads.AFence*
                     DirectReads.ALoanEnds* DirectReads.AHintIsDeclined*)
   list(APPEND safeguards expect-stopped-back crowd-only-to-end make-way-when-stuck repair-in-turns)
-  list(APPEND tests DeparturesTest.ARestart* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
+  list(APPEND tests DeparturesTest.AStopWhose* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
                     RepairsTest.ASourceSends*)
   list(APPEND safeguards complete-checksums check-for-older withhold-leases)
   list(APPEND tests OlderClients.TheirValues* OlderClients.AreLeased* BorrowedBudgets.*)
+  list(APPEND safeguards evict-for-copies)
+  list(APPEND tests DeparturesTest.AStopLeaves*)
+  list(APPEND safeguards store-with-lease stretch-by-quota)
+  list(APPEND tests Saves.AnOwnerThatAlone* DiskTierWithAQuota.LargeValues*)
   list(APPEND safeguards write-in-laps)
   list(APPEND tests HardStopsOnSmallDisks.*)
   list(APPEND safeguards compare-holdings await-in-doubt)

@@ -1,6 +1,7 @@
 // What an owner that stops may cost the others.
 #include <gtest/gtest.h>
 
+#include "protocol/timing.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -8,12 +9,13 @@ namespace {
 
 class DeparturesTest : public testing::Test {
  protected:
-  static constexpr size_t kHosts = 3;
   static constexpr uint32_t kSize = 32 * kKiB;
+
+  explicit DeparturesTest(size_t hosts = 3) : hosts_(hosts) {}
 
   // Until the pools have this share between them.
   void fill(double share, bool pin = false) {
-    for (uint64_t number = 1; 2.0 * number * kSize < share * kHosts * Rig::kPoolBytes; ++number) {
+    for (uint64_t number = 1; 2.0 * number * kSize < share * hosts_ * Rig::kPoolBytes; ++number) {
       protocol::Commit request = rig_.reserve({number << 54, number}, kSize).value();
       request.pin = pin;
       ASSERT_TRUE(rig_.call(0, request));
@@ -33,7 +35,7 @@ class DeparturesTest : public testing::Test {
 
   uint64_t evictions() {
     uint64_t count = 0;
-    for (size_t host = 0; host < kHosts; ++host) {
+    for (size_t host = 0; host < hosts_; ++host) {
       count += rig_.owner(host).report(rig_.now()).evictions;
     }
     return count;
@@ -47,18 +49,34 @@ class DeparturesTest : public testing::Test {
     rig_.pass(5s);
   }
 
-  Rig rig_{kHosts};
+  size_t hosts_;
+  Rig rig_{hosts_};
 };
 
-TEST_F(DeparturesTest, ARestartEvictsNothingAndDoesNotWaitForItsTimeout) {
+TEST_F(DeparturesTest, AStopLeavesNoCopyBehindThoughItMustEvict) {
   fill(0.85);
-  const uint64_t before = evictions();
   rig_.owner(2).leave();
-  ASSERT_TRUE(goes(2, 3s));
-  rig_.restart(2);
-  rig_.pass(5s);
-  EXPECT_TRUE(rig_.owner(2).is_ready(rig_.now()));
-  EXPECT_EQ(evictions(), before);
+  ASSERT_TRUE(goes(2, 5s));
+  EXPECT_EQ(fill_of(2).saved, 0);
+}
+
+TEST_F(DeparturesTest, AStopMovesAllPinsThatFit) {
+  fill(0.62, /*pin=*/true);
+  rig_.owner(2).leave();
+  ASSERT_TRUE(goes(2, 5s));
+  EXPECT_EQ(fill_of(2).pinned, 0);
+}
+
+TEST_F(DeparturesTest, AStopWhosePinsCannotAllFitCrowdsNobodyWhileItIsExpectedBack) {
+  fill(0.7, /*pin=*/true);
+  const Percent most = std::max<Percent>(fill_of(1).pinned, master::kCrowdedWithPins);
+  rig_.owner(2).leave();
+  ASSERT_FALSE(goes(2, 5s));
+  rig_.end(2);
+  rig_.pass(protocol::kRepairAfterRestart / 2);
+  EXPECT_LE(fill_of(1).pinned, most);
+  rig_.pass(protocol::kRepairAfterRestart);
+  EXPECT_GT(fill_of(1).pinned, 95);
 }
 
 TEST_F(DeparturesTest, AnOrderedDrainEndsThoughItMustEvict) {
@@ -88,6 +106,23 @@ TEST_F(DeparturesTest, OwnersThatAreStuckMakeWayForTheOldest) {
     has_gone = goes(0, 50ms, /*is_overdue=*/true);
   }
   EXPECT_TRUE(has_gone);
+}
+
+class RollingRestart : public DeparturesTest {
+ protected:
+  RollingRestart() : DeparturesTest(12) {}
+};
+
+TEST_F(RollingRestart, OnlyTheFirstStopEvictsFromFullPools) {
+  fill(1.3);
+  for (size_t host = 0; host < hosts_; ++host) {
+    const uint64_t before = evictions();
+    rig_.owner(host).leave();
+    ASSERT_TRUE(goes(host, 10s));
+    EXPECT_EQ(evictions() > before, host == 0) << host << ": " << evictions() - before;
+    rig_.restart(host);
+    rig_.pass(3s);
+  }
 }
 
 }  // namespace

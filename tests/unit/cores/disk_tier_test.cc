@@ -655,6 +655,28 @@ TEST_F(DiskTierWithAQuota, AFloodLeavesANamespaceItsQuotaAndLittleMore) {
   EXPECT_NEAR(count_readable(), kQuota, kQuota / 8.0);
 }
 
+TEST_F(DiskTierWithAQuota, LargeValuesEvictNoneWithinItThatLieInTheirWay) {
+  for (; last_ > 0; --last_) {
+    start_erase(last_);
+  }
+  uint64_t others = kOnADisk;
+  while (others < 2 * kOnADisk) {
+    use("tenant");
+    rig_.call(0, rig_.reserve(key(++last_)).value());
+    use("other");
+    for (int gap = 0; gap < 2; ++gap) {
+      put(++others);
+    }
+  }
+  for (int count = 0; count < 8; ++count) {
+    rig_.call(0, rig_.reserve(key(++others), 16 * kSize).value());
+    rig_.pass(300ms);
+  }
+  for (uint64_t number = 1; number <= last_; ++number) {
+    ASSERT_NE(rig_.drive(0).row_of(key(number)), nullptr) << number;
+  }
+}
+
 class DiskTierOfThree : public DiskTier {
  protected:
   DiskTierOfThree() : DiskTier(3) {}

@@ -344,7 +344,7 @@ void Rig::restart(size_t host) {
   restart(host, {});
 }
 
-void Rig::restart(size_t host, const Remnants& remnants) {
+void Rig::end(size_t host) {
   Node& old = *nodes_.at(host);
   old.has_ended = true;
   while (!old.askers.empty()) {
@@ -354,6 +354,10 @@ void Rig::restart(size_t host, const Remnants& remnants) {
     old.take_back({old.lent_links.begin()->first});
   }
   frontend().on_link_down(old.link);
+}
+
+void Rig::restart(size_t host, const Remnants& remnants) {
+  end(host);
   if (!drives_.empty()) {
     drive(host).detach();
   }

@@ -65,6 +65,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }
   void hold_next_pull() { holds_next_pull_ = true; }  // It is for the test to end.
   void hold_checks(bool holds);                       // Meanwhile no check of a pool ends.
+  void end(size_t host);                              // It is heard no more.
   void restart(size_t host);                          // As a new incarnation, with an empty pool.
   // With keepers only: as an heir, and the table as one would find it now.
   void restart(size_t host, const Remnants& remnants);

@@ -78,6 +78,23 @@ class Saves : public testing::Test {
   const WriteId first = saved_copy(rig, 0)->value.id;
 };
 
+// It would hear neither that the put was decided, nor that its value has ended.
+TEST_F(Saves, AnOwnerThatAloneCannotHearAShardTakesNoCopyForIt) {
+  protocol::Value value = saved_copy(rig, 0)->value;
+  const auto takes_a_copy = [&] {
+    value.id.sequence += 100;
+    const uint64_t before = rig.pulls();
+    const protocol::PeerNote note = protocol::Store{.value = value, .shard_is_up = true};
+    rig.owner(1).on_note(value.id.writer, encode(note), rig.now());
+    rig.pass(100ms);
+    return rig.pulls() > before;
+  };
+  EXPECT_TRUE(takes_a_copy());
+  rig.set_latency(1, 1h);
+  rig.pass(5s);
+  EXPECT_FALSE(takes_a_copy());
+}
+
 TEST_F(Saves, AValueIsThereAlreadyOnlyIfBothCopiesHaveJustBeenRead) {
   for (const size_t host : {0, 1}) {
     start_save({kNewKey, kKey});

@@ -16,6 +16,11 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
+  foreach(safeguard spare-room-first hear-drains-first)
+    add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=Drains.*)
+    set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
   foreach(safeguard abstain-in-clears abstain-before-clears refuse-removed-namespace)
     add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=NamespacesTest.*)
     set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

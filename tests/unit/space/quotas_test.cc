@@ -44,14 +44,14 @@ class Quotas : public testing::Test {
   }
 
   // The flood's slots fill the pool, and then a put of this tier waits for long.
-  size_t evicted_beside_open_slots(QuotaOrder::Tier waiter) {
+  size_t evicted_beside_open_slots(QuotaOrder::Tier waiter, int most_polls = 5000) {
     save(kCalm, 30);
     pool.put_in = kFlood;
     save(kFlood, 60, BlockState::kPending);
     Demand demand;
     demand.add(12 * kMiB, waiter);
     pool.space().set_demand(demand);
-    for (int polls = 0; polls < 5000; ++polls) {
+    for (int polls = 0; polls < most_polls; ++polls) {
       pool.poll();
     }
     return 30 - held(kCalm).size();
@@ -103,9 +103,14 @@ TEST_F(Quotas, AFloodWaitsForItsOwnUndecidedPutsHoweverLongTheyTake) {
   EXPECT_EQ(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
 }
 
-TEST_F(Quotas, AFloodsUndecidedPutsStopNoEvictionOfThoseWithoutAQuota) {
+TEST_F(Quotas, AFloodsUndecidedPutsSpareThoseWithoutAQuotaToo) {
   plan({{kFlood, 10}});
-  EXPECT_GT(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
+  EXPECT_EQ(evicted_beside_open_slots(QuotaOrder::Tier::kOverQuota), 0);
+}
+
+TEST_F(Quotas, AFloodsUndecidedPutsHoldUpNoPutWithoutAQuota) {
+  plan({{kFlood, 10}});
+  EXPECT_GT(evicted_beside_open_slots(QuotaOrder::Tier::kUnreserved, /*most_polls=*/50), 0);
 }
 
 TEST_F(Quotas, AFloodsUndecidedPutsDoNotStopAPutWithinItsQuota) {

@@ -1,6 +1,6 @@
 #include "master/core/shard_leader/drain_line.h"
 
-#include "master/core/shard_leader/departures.h"
+#include "base/sabotage.h"
 
 namespace poolkv::master {
 
@@ -16,33 +16,11 @@ constexpr Duration kTimeToHearAll = 2s;
 
 void DrainLine::review(const Roster& roster, Time now) {
   waiting_.clear();
-  std::erase_if(hopeless_until_, [&](const auto& hopeless) { return now >= hopeless.second; });
   const std::vector<Drain> drains = drains_in_order(roster);
   const uint64_t room = drains.empty() ? 0 : room_for_pins(roster);
-  uint64_t room_of_stuck = 0;
-  for (const Roster::Entry& entry : roster.entries) {
-    room_of_stuck +=
-        entry.state == OwnerState::kDraining && is_stuck(roster, leases_, entry.incarnation)
-            ? room_of(entry.incarnation)
-            : 0;
-  }
-  for (const Drain& drain : drains) {
-    const uint64_t more =
-        is_stuck(roster, leases_, drain.owner) ? room_of_stuck - room_of(drain.owner) : 0;
-    if (drain.pinned_bytes > room + more) {
-      hopeless_until_[drain.owner] = now + kTimeToHearAll;
-    }
-  }
-  // This leader may lack a drain's figures, or have only those from before its latest pins.
-  const std::set<Incarnation> known = std::exchange(known_drains_, {});
-  for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
-    if (state != OwnerState::kDraining) {
-      continue;
-    }
-    known_drains_.insert(owner);
-    if (!known.contains(owner) || !leases_.has_epoch(owner)) {
-      hopeless_until_[owner] = now + kTimeToHearAll;
-    }
+  find_hopeless(roster, drains, room, now);
+  if (enforced(Safeguard::kHearDrainsFirst)) {
+    find_unheard(roster, now);
   }
   if (drains.size() < 2) {
     first_ = {};
@@ -61,6 +39,52 @@ void DrainLine::review(const Roster& roster, Time now) {
     // Only half, since the figures of the room may be older than those of the pins that took it.
     if (drain != first_ && wanted > room / 2) {
       waiting_.push_back(drain.owner);
+    }
+  }
+}
+
+void DrainLine::find_hopeless(const Roster& roster, const std::vector<Drain>& drains, uint64_t room,
+                              Time now) {
+  if (drains.empty() && hopeless_.empty()) {
+    return;
+  }
+  const std::vector<Incarnation> overdue = leases_.overdue(now);
+  const auto is_heard = [&](Incarnation owner) {
+    return leases_.is_open(owner) && !std::ranges::binary_search(overdue, owner);
+  };
+  std::erase_if(hopeless_, [&](const auto& hopeless) {
+    const auto& [owner, verdict] = hopeless;
+    const bool is_final = verdict.last - verdict.first >= kTimeToHearAll && !is_heard(owner) &&
+                          departures_.is_expected_back(owner);
+    return now >= verdict.last + kTimeToHearAll && !is_final;
+  });
+  uint64_t room_of_stuck = 0;
+  for (const Roster::Entry& entry : roster.entries) {
+    room_of_stuck +=
+        entry.state == OwnerState::kDraining && is_stuck(roster, leases_, entry.incarnation)
+            ? room_of(entry.incarnation)
+            : 0;
+  }
+  for (const Drain& drain : drains) {
+    const uint64_t more =
+        is_stuck(roster, leases_, drain.owner) ? room_of_stuck - room_of(drain.owner) : 0;
+    if (drain.pinned_bytes > room + more && is_heard(drain.owner)) {
+      hopeless_.try_emplace(drain.owner, Verdict{now}).first->second.last = now;
+    }
+  }
+}
+
+// This leader may lack a drain's figures, or have only those from before its latest pins.
+void DrainLine::find_unheard(const Roster& roster, Time now) {
+  std::erase_if(unheard_until_, [&](const auto& unheard) { return now >= unheard.second; });
+  const std::set<Incarnation> known = std::exchange(known_drains_, {});
+  for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
+    if (state != OwnerState::kDraining) {
+      continue;
+    }
+    known_drains_.insert(owner);
+    if (!known.contains(owner) || !leases_.has_epoch(owner)) {
+      unheard_until_[owner] = now + kTimeToHearAll;
     }
   }
 }

@@ -4,8 +4,10 @@
 
 #include <numeric>
 
+#include "base/sabotage.h"
 #include "base/scattered.h"
 #include "master/core/shard_leader/departures.h"
+#include "protocol/timing.h"
 
 namespace poolkv::master {
 
@@ -50,6 +52,7 @@ void RepairTargets::list() {
 void RepairTargets::expire(Time now) {
   absl::erase_if(doubts_,
                  [&](const auto& doubt) { return now >= doubt.second.last + kDoubtLasts; });
+  absl::erase_if(full_until_, [&](const auto& full) { return now >= full.second; });
   std::vector<Digest> overdue;
   for (const auto& [key, order] : orders_) {
     if (now >= order.expires || !leases_.is_open(order.role.first)) {
@@ -63,26 +66,31 @@ void RepairTargets::expire(Time now) {
 
 protocol::Repair RepairTargets::order(const Target& target, const Errand& errand, Time now) {
   const auto& [record, replaces, purpose, terms] = errand;
-  orders_[record.value.key] = {{target.owner, purpose}, record.value.size, now + kRepairTimeout};
+  const bool is_for_its_room = seeks_spare_room(errand) && offers_spare_room(target, errand);
+  orders_[record.value.key] = {
+      {target.owner, purpose}, record.value.size, now + kRepairTimeout, is_for_its_room};
   Load& load = loads_[target.owner];
   load = {load.values + 1, load.bytes + record.value.size};
   return {record, replaces, purpose == Purpose::kRepair, most_pinned(target, errand),
-          !terms.may_evict};
+          !terms.may_evict || is_for_its_room};
 }
 
 void RepairTargets::on_changed(const Digest& key, Incarnation adopted_by) {
-  if (const std::optional<Role> role = end_order(key); role && role->first == adopted_by) {
-    doubts_.erase(*role);
+  if (const std::optional<Order> order = end_order(key); order && order->role.first == adopted_by) {
+    doubts_.erase(order->role);
   }
 }
 
 void RepairTargets::on_failed(const Digest& key, Time now) {
-  if (const std::optional<Role> role = end_order(key)) {
-    doubts_.try_emplace(*role, Doubt{now}).first->second.last = now;
+  const std::optional<Order> order = end_order(key);
+  if (order && order->is_for_its_room && now < order->expires) {
+    full_until_[order->role.first] = now + protocol::kRenewalOverdue;
+  } else if (order) {
+    doubts_.try_emplace(order->role, Doubt{now}).first->second.last = now;
   }
 }
 
-std::optional<RepairTargets::Role> RepairTargets::end_order(const Digest& key) {
+std::optional<RepairTargets::Order> RepairTargets::end_order(const Digest& key) {
   const auto order = orders_.extract(key);
   if (!order) {
     return std::nullopt;
@@ -93,7 +101,7 @@ std::optional<RepairTargets::Role> RepairTargets::end_order(const Digest& key) {
   if (load.values == 0) {
     loads_.erase(owner);
   }
-  return order.mapped().role;
+  return order.mapped();
 }
 
 bool RepairTargets::is_busy(Incarnation owner) const {
@@ -106,14 +114,14 @@ bool RepairTargets::is_busy(Incarnation owner) const {
 const RepairTargets::Target* RepairTargets::choose(const Errand& errand, uint64_t seed) const {
   using Candidate = std::pair<double, const Target*>;  // With the sum of the weights so far.
   absl::InlinedVector<Candidate, kEnoughCandidates> candidates;
-  size_t least = SIZE_MAX;
+  Drawback least;
   for (const size_t index : scattered(targets_.size(), seed)) {
     const Target& target = targets_[index];
     if (!suits(target, errand)) {
       continue;
     }
-    const size_t its_drawback = drawback(target, errand);
-    if (its_drawback < least) {
+    const Drawback its_drawback = drawback(target, errand);
+    if (candidates.empty() || its_drawback < least) {
       least = its_drawback;
       candidates.clear();
     }
@@ -121,7 +129,7 @@ const RepairTargets::Target* RepairTargets::choose(const Errand& errand, uint64_
       const double before = candidates.empty() ? 0 : candidates.back().first;
       candidates.emplace_back(before + weight_of(target, errand.purpose), &target);
     }
-    if (least == 0 && candidates.size() == kEnoughCandidates) {
+    if (least == Drawback{} && candidates.size() == kEnoughCandidates) {
       break;
     }
   }
@@ -160,7 +168,18 @@ bool RepairTargets::is_within_terms(const Target& target, const Errand& errand) 
   const Percent most = most_pinned(target, errand);
   return entry != nullptr && (can_take_copies(*entry) || makes_way) &&
          (most == kAll || to.pinned + share <= most) &&
-         (errand.terms.may_evict || has_room_to_spare(to, share));
+         (errand.terms.may_evict || errand.record.value.size <= *to.spare_bytes);
+}
+
+// A drain evicts only what has room nowhere. Missing copies cannot wait for the few that have some.
+bool RepairTargets::seeks_spare_room(const Errand& errand) const {
+  return errand.terms.may_evict && roster_.is_draining(errand.replaces) &&
+         enforced(Safeguard::kSpareRoomFirst);
+}
+
+bool RepairTargets::offers_spare_room(const Target& target, const Errand& errand) const {
+  return errand.record.value.size <= *leases_.fill_of(target.owner).spare_bytes &&
+         !full_until_.contains(target.owner) && !doubts_.contains({target.owner, errand.purpose});
 }
 
 // Only the disk's own heir would hand the place back, and not evict the value.
@@ -209,19 +228,21 @@ Percent RepairTargets::most_pinned(const Target& target, const Errand& errand) c
   return errand.record.pinned && !may_crowd ? kCrowdedWithPins : kAll;
 }
 
-size_t RepairTargets::drawback(const Target& target, const Errand& errand) const {
+RepairTargets::Drawback RepairTargets::drawback(const Target& target, const Errand& errand) const {
   const auto doubt = doubts_.find({target.owner, errand.purpose});
   const bool is_failing =
       doubt != doubts_.end() && doubt->second.last - doubt->second.first >= kFailingAfter;
   const bool is_last_resort = is_failing || roster_.is_draining(target.owner);
-  return (is_last_resort ? protocol::kMaxReplicas : 0) +
-         zones_.clashes(errand.record.holders, errand.replaces, target.zone);
+  return {is_last_resort, zones_.clashes(errand.record.holders, errand.replaces, target.zone),
+          seeks_spare_room(errand) && !offers_spare_room(target, errand)};
 }
 
 // Steep, so that a rolling restart refills the owners that it has emptied and spares the last ones.
 // But the emptiest does not simply win: every shard would pick it, on the same old news.
 double RepairTargets::weight_of(const Target& target, Purpose purpose) const {
-  double room = std::max(leases_.fill_of(target.owner).room, kRoomOfAFullPool);
+  const protocol::Fill fill = leases_.fill_of(target.owner);
+  const bool has_disk = *fill.disk == protocol::DiskHealth::kSound;
+  double room = std::max(has_disk ? *fill.disk_room : fill.room, kRoomOfAFullPool);
   if (doubts_.contains({target.owner, purpose})) {
     room = is_busy(target.owner) ? 0 : kRoomOfADoubtedOwner;  // It is not worth waiting for.
   }

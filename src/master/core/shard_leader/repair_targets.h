@@ -69,6 +69,16 @@ class RepairTargets {
     Role role;
     uint32_t bytes = 0;
     Time expires;
+    bool is_for_its_room = false;  // Other shards may have taken that, which is no failure.
+  };
+
+  // The worst comes first.
+  struct Drawback {
+    bool is_last_resort = false;
+    size_t zone_clashes = 0;
+    bool would_evict = false;
+
+    friend auto operator<=>(const Drawback&, const Drawback&) = default;
   };
 
   struct Load {
@@ -84,12 +94,14 @@ class RepairTargets {
 
   bool suits(const Target& target, const Errand& errand) const;
   bool is_within_terms(const Target& target, const Errand& errand) const;
+  bool seeks_spare_room(const Errand& errand) const;
+  bool offers_spare_room(const Target& target, const Errand& errand) const;
   bool displaces_unread_disk(const Target& target, const Errand& errand) const;
   bool would_flood(const Target& target, const Errand& errand) const;
   Percent most_pinned(const Target& target, const Errand& errand) const;
-  size_t drawback(const Target& target, const Errand& errand) const;
+  Drawback drawback(const Target& target, const Errand& errand) const;
   double weight_of(const Target& target, Purpose purpose) const;
-  std::optional<Role> end_order(const Digest& key);
+  std::optional<Order> end_order(const Digest& key);
 
   const Roster& roster_;
   const ZoneSpread& zones_;
@@ -102,6 +114,7 @@ class RepairTargets {
   // because it can fetch nothing, would draw every order. One that declines a drain or a
   // rebalancing may still be the best for a missing copy.
   absl::btree_map<Role, Doubt> doubts_;
+  absl::btree_map<Incarnation, Time> full_until_;  // By then their figures tell of it.
 };
 
 }  // namespace poolkv::master

@@ -238,23 +238,27 @@ void Repairer::tell_of_no_more_moves() {
     return;
   }
   for (const Incarnation owner : going_) {
-    if (is_draining(owner) && departures_.is_expected_back(owner) &&
-        leases_.speaks(owner, protocol::NoMoreMoves::kSince)) {
-      leases_.send(owner, protocol::NoMoreMoves{state_.roster().is_shutting_down(owner)});
+    if (keeps_a_disk(owner) && leases_.speaks(owner, protocol::NoMoreMoves::kSince)) {
+      leases_.send(owner, protocol::NoMoreMoves{});
     }
   }
 }
 
-// A *spare* copy is of a value that a live owner has too. While its holder's room is expected back,
-// it takes none that others need, except that no pin is left with one copy for an unpinned value.
+bool Repairer::keeps_a_disk(Incarnation owner) const {
+  return state_.roster().is_shutting_down(owner) && departures_.is_expected_back(owner);
+}
+
+// A stop leaves every value all its copies, whatever must be evicted for that. One that stays on
+// the owner's disk counts, if it is *spare*: a live owner has the value too.
 RepairTargets::Terms Repairer::terms_for(const Record& record, Incarnation holder) const {
   const Roster& roster = state_.roster();
   const auto holders = named(record.holders);
   const bool is_spare = std::ranges::any_of(holders, [&](Incarnation other) {
     return other != holder && !is_out_of_reach(other) && !is_draining(other);
   });
-  if (is_spare && departures_.is_expected_back(holder) && holder != departures_.next_to_free()) {
-    return {.may_evict = record.pinned && !roster.is_shutting_down(holder), .may_crowd = false};
+  const bool stays = keeps_a_disk(holder) || !enforced(Safeguard::kEvictForCopies);
+  if (is_spare && stays && holder != departures_.next_to_free()) {
+    return {.may_evict = false, .may_crowd = false};
   }
   // With several copies, a holder can go once the few that are not spare have moved.
   const bool is_in_vain = drain_line_.is_hopeless(holder) && (is_spare || holders.size() == 1);

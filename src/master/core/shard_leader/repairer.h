@@ -65,6 +65,7 @@ class Repairer {
   void find_going_owners(Time now);
   Duration patience_with(Incarnation holder) const;
   bool is_draining(Incarnation owner) const;
+  bool keeps_a_disk(Incarnation owner) const;  // It stops, and is expected back with its values.
   bool is_out_of_reach(Incarnation owner) const;
   void find_crowded_owners();
   bool is_due(const protocol::Record& record, Incarnation holder, Purpose purpose) const;
@@ -86,7 +87,7 @@ class Repairer {
   Random random_{context_.random.next()};  // The context's is for the consensus thread.
 
   Departures departures_{state_.roster(), context_.fleet, leases_};
-  DrainLine drain_line_{context_.fleet, leases_};
+  DrainLine drain_line_{context_.fleet, leases_, departures_};
   RepairTargets targets_{state_.roster(), shortfall_.zones(), context_.fleet, leases_};
   LastUses last_uses_;
   absl::btree_map<Incarnation, Time> away_since_;

@@ -171,8 +171,9 @@ bool Copies::allocate(Copy& copy) {
   }
   make_room_from_cleared(copy.value.size);
   copy.block_state = copy.role == Role::kCached ? BlockState::kCached : BlockState::kPending;
-  copy.extent =
-      space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now, copy.put_in);
+  const bool is_repair = copy.role != Role::kCached && !copy.put_in && !copy.position;
+  copy.extent = space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now,
+                                copy.put_in, is_repair);
   refresh(copy);
   return copy.extent.has_value();
 }

@@ -121,6 +121,9 @@ class DiskCopies {
   bool awaits_victim() const;
   // The saved copy that should go next, which is never a pin. Null if there is none.
   DiskCopy* next_victim();
+  QuotaOrder::Tier tier_of(const DiskCopy& copy) const {
+    return order_.quotas().rank(namespace_of(copy.row.generation)).tier;
+  }
   void pass_over(const DiskCopy& victim) { order_.unlist(slot_of(victim)); }
 
  private:

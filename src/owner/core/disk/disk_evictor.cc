@@ -16,7 +16,7 @@ bool DiskEvictor::make_room(uint64_t pages, bool is_for_pin) {
   if (is_scattered && clear_stretch(pages, is_for_pin)) {
     return true;
   }
-  if (is_scattered && !is_stopping_) {
+  if (is_scattered && !is_stopping_ && tier_in_turn() != QuotaOrder::Tier::kOverQuota) {
     return false;
   }
   give_up_stretch();
@@ -68,9 +68,13 @@ void DiskEvictor::on_serving(GroupId shard) {
 // LRU frees a page here and there, and would empty most of the disk before a long run came of it.
 bool DiskEvictor::clear_stretch(uint32_t pages, bool is_for_pin) {
   if (stretch_.in_the_way.empty() && stretch_.to_move.empty() && pages_coming() == 0) {
-    std::optional<Stretch> found = find_stretch(pages, /*may_move_pins=*/false);
-    if (!found && is_for_pin) {
-      found = find_stretch(pages, enforced(Safeguard::kMovePinsOnDisk));
+    const QuotaOrder::Tier tier = tier_in_turn();
+    std::optional<Stretch> found = find_stretch(pages, tier, /*may_move_pins=*/false);
+    // Any other value can stay in memory, where all that quotas protect has room.
+    for (const QuotaOrder::Tier for_pin : {tier, QuotaOrder::Tier::kLast}) {
+      if (!found && is_for_pin) {
+        found = find_stretch(pages, for_pin, enforced(Safeguard::kMovePinsOnDisk));
+      }
     }
     if (!found) {
       return false;
@@ -80,12 +84,18 @@ bool DiskEvictor::clear_stretch(uint32_t pages, bool is_for_pin) {
   for (size_t tries = 0; tries < kMostDiskVictimsAtOnce && !stretch_.in_the_way.empty(); ++tries) {
     DiskCopy* copy = disk_.find(stretch_.in_the_way.back());
     stretch_.in_the_way.pop_back();
-    if (copy != nullptr && gives_way(*copy, pages)) {
+    if (copy != nullptr && gives_way(*copy, stretch_)) {
       displace(*copy);
     }
   }
   disk_.add_next_at(stretch_.pages.first);
   return true;
+}
+
+QuotaOrder::Tier DiskEvictor::tier_in_turn() const {
+  const DiskCopy* victim = disk_.next_victim();
+  return victim != nullptr && enforced(Safeguard::kStretchByQuota) ? disk_.tier_of(*victim)
+                                                                   : QuotaOrder::Tier::kLast;
 }
 
 DiskCopy* DiskEvictor::take_pin_to_move() {
@@ -100,16 +110,16 @@ DiskCopy* DiskEvictor::take_pin_to_move() {
 }
 
 // From the next victim on, whose neighbours were written at about its time.
-std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint32_t pages,
+std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint32_t pages, QuotaOrder::Tier tier,
                                                               bool may_move_pins) const {
   const DiskCopy* victim = disk_.next_victim();
   const auto& runs = disk_.by_first_page_of_run();
   Stretch stretch{
-      {victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0, pages}};
+      {victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0, pages}, tier};
   auto run = runs.lower_bound(stretch.pages.first);
   for (uint64_t left = pages + kMostDiskRowsPerStep; left > 0; --left) {
     if (stretch.pages.first + pages > disk_.pages()) {
-      stretch = {{0, pages}};
+      stretch = {{0, pages}, tier};
       run = runs.begin();
     }
     if (run == runs.end() || run->first >= stretch.pages.first + pages) {
@@ -117,12 +127,12 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint32_t pages,
     }
     const DiskCopy& copy = disk_.at(run->second);
     ++run;
-    if (gives_way(copy, pages)) {
+    if (gives_way(copy, stretch)) {
       stretch.in_the_way.push_back(copy.row.value.id);
     } else if (may_move_pins && can_move(copy, pages)) {
       stretch.to_move.push_back(copy.row.value.id);
     } else {
-      stretch = {{run != runs.end() ? run->first : disk_.pages(), pages}};
+      stretch = {{run != runs.end() ? run->first : disk_.pages(), pages}, tier};
     }
   }
   return std::nullopt;
@@ -135,10 +145,11 @@ bool DiskEvictor::can_move(const DiskCopy& copy, uint64_t for_pages) const {
 
 // A stop must write every value, even if no pin has room for two rows. So smaller ones that are in
 // memory lose their rows first. At other times a power cut could take a pin meanwhile.
-bool DiskEvictor::gives_way(const DiskCopy& copy, uint64_t to_pages) const {
+bool DiskEvictor::gives_way(const DiskCopy& copy, const Stretch& to) const {
   const bool must_move = is_stopping_ && copies_.is_saved_in_memory(copy.row.value.id);
-  return must_move ? can_move(copy, to_pages)
-                   : copy.stage == DiskStage::kSaved && !copy.row.is_pinned;
+  return must_move ? can_move(copy, to.pages.count)
+                   : copy.stage == DiskStage::kSaved && !copy.row.is_pinned &&
+                         disk_.tier_of(copy) >= to.tier;
 }
 
 void DiskEvictor::displace(DiskCopy& copy) {

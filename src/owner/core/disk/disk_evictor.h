@@ -28,15 +28,18 @@ class DiskEvictor {
   // Pages in a row that are being freed for one value.
   struct Stretch {
     PageRun pages;
+    QuotaOrder::Tier tier{};  // Values that would go later than this stay.
     std::vector<WriteId> in_the_way;
     std::vector<WriteId> to_move;
   };
 
   bool make_room_from_cleared(uint64_t pages);          // False if it has made none.
   bool clear_stretch(uint32_t pages, bool is_for_pin);  // False if it finds none.
-  std::optional<Stretch> find_stretch(uint32_t pages, bool may_move_pins) const;
+  std::optional<Stretch> find_stretch(uint32_t pages, QuotaOrder::Tier tier,
+                                      bool may_move_pins) const;
+  QuotaOrder::Tier tier_in_turn() const;
   bool can_move(const DiskCopy& copy, uint64_t for_pages) const;
-  bool gives_way(const DiskCopy& copy, uint64_t to_pages) const;
+  bool gives_way(const DiskCopy& copy, const Stretch& to) const;
   void displace(DiskCopy& copy);
   uint64_t pages_coming() const;
   void ask_shard(const DiskCopy& victim);

@@ -198,7 +198,7 @@ bool GracefulStop::may_go(bool is_overdue) const {
   const auto all = std::views::iota(size_t{0}, places());
   const bool are_moves_over =
       is_overdue || is_drained() ||
-      (!no_more_moves_.empty() &&
+      (!no_more_moves_.empty() && fleet_.leaves_values_on_disk() &&
        std::ranges::none_of(all, [&](size_t place) { return may_yet_move(place); }));
   return are_moves_over && std::ranges::none_of(all, keeps_it_here);
 }
@@ -266,9 +266,7 @@ bool GracefulStop::is_offered(size_t place) const {
 // An inherited copy may, once it is claimed.
 bool GracefulStop::may_yet_move(size_t place) const {
   if (const std::optional<Saved> saved = saved_at(place)) {
-    const auto word = no_more_moves_.find(context_.shard_of(saved->record.value.key));
-    return word == no_more_moves_.end() ||
-           (word->second.is_only_of_pins && !fleet_.leaves_values_on_disk());
+    return !no_more_moves_.contains(context_.shard_of(saved->record.value.key));
   }
   const size_t slots = copies_.slot_count();
   return place < slots ? copies_.by_slot()[place].kept && !copies_.by_slot()[place].ended

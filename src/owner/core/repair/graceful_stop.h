@@ -41,7 +41,7 @@ class GracefulStop {
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
   void on_moved_away() { ++finished_moves_; }
-  void on_no_more_moves(GroupId shard, protocol::NoMoreMoves word) { no_more_moves_[shard] = word; }
+  void on_no_more_moves(GroupId shard) { no_more_moves_.insert(shard); }
   uint64_t finished_moves() const { return finished_moves_; }
 
   // `is_overdue` says that its time for moving values is over.
@@ -107,7 +107,7 @@ class GracefulStop {
   Ticker tellings_{1s};
   size_t next_place_ = 0;
   uint64_t finished_moves_ = 0;
-  std::map<GroupId, protocol::NoMoreMoves> no_more_moves_;
+  absl::flat_hash_set<GroupId> no_more_moves_;
 };
 
 }  // namespace poolkv::owner

@@ -1,5 +1,7 @@
 #include "owner/core/repair/repairs.h"
 
+#include "owner/core/disk/tuning.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -39,6 +41,11 @@ void Repairs::on_repair(const protocol::Repair& repair) {
 }
 
 void Repairs::poll() {
+  start_batch();
+  pages_under_way_ -= std::exchange(pages_finished_, 0);  // The disk's poll takes them over.
+}
+
+void Repairs::start_batch() {
   if (orders_.empty() || is_resting() || waits_for_disk()) {
     return;
   }
@@ -62,9 +69,10 @@ void Repairs::poll() {
 }
 
 // Copies that came faster than the disk takes them would push each other out of memory. Pins
-// cannot.
+// cannot, but the disk's spare room is not known meanwhile.
 bool Repairs::waits_for_disk() const {
-  return write_behind_.has_repaired_waiting() && !orders_.front().repair.record.pinned;
+  const protocol::Repair& next = orders_.front().repair;
+  return write_behind_.has_repaired_waiting() && (!next.record.pinned || *next.must_not_evict);
 }
 
 // However slow a batch is, the line must move before its orders expire.
@@ -106,6 +114,7 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   if (!copy || !under_way_.try_emplace(value.id).second) {
     return;
   }
+  pages_under_way_ += disk_pages_for(copy->value.size);
   replicas_.on_committed(value.id);
   if (copy->role == Role::kCached) {
     copy->role = Role::kPending;
@@ -145,12 +154,17 @@ bool Repairs::would_be_crowded(const protocol::Repair& repair) const {
 }
 
 bool Repairs::would_evict_needlessly(const protocol::Repair& repair) const {
-  const Space& space = copies_.space();
-  protocol::Fill fill = context_.fill;
-  fill.room = space.fill().room;
-  const uint64_t bytes = space.footprint(repair.record.value.size);
-  return *repair.must_not_evict &&
-         !has_room_to_spare(fill, percent_of(bytes, context_.identity.pool_bytes));
+  return *repair.must_not_evict && repair.record.value.size > spare_bytes();
+}
+
+// What leaves the pool for a sound disk does not end.
+uint64_t Repairs::spare_bytes() const {
+  if (*context_.fill.disk != protocol::DiskHealth::kSound) {
+    return copies_.space().spare_bytes();
+  }
+  const DiskCopies& disk = copies_.disk();
+  const uint64_t taken = disk.pages() / kDiskPerHeadroom + pages_under_way_;
+  return (disk.free_pages() - std::min<uint64_t>(disk.free_pages(), taken)) * kDiskPageBytes;
 }
 
 void Repairs::decline(const Digest& key) {
@@ -176,6 +190,7 @@ void Repairs::adopt(const Hold& copy, Incarnation replaces) {
 
 void Repairs::finish(Copy& copy) {
   under_way_.erase(copy.value.id);
+  pages_finished_ += disk_pages_for(copy.value.size);
   revalidator_.keep_as_cache(copy, Role::kPending);
 }
 

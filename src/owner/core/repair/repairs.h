@@ -31,6 +31,7 @@ class Repairs {
   void on_repair(const protocol::Repair& repair);
   void on_traffic() { last_traffic_ = context_.now; }  // A worker's request, or another's save.
   void poll();
+  uint64_t spare_bytes() const;  // See protocol::Fill.
 
  private:
   struct Order {
@@ -38,6 +39,7 @@ class Repairs {
     Time expires;
   };
 
+  void start_batch();
   bool is_resting() const { return context_.now < rests_until_; }
   bool waits_for_disk() const;
   Duration longest_turn(uint64_t batch_bytes) const;
@@ -66,6 +68,8 @@ class Repairs {
   std::deque<Order> orders_;
   std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.
   uint64_t fetching_bytes_ = 0;
+  uint64_t pages_under_way_ = 0;  // That they will take on a disk.
+  uint64_t pages_finished_ = 0;   // A part of those.
   Time last_traffic_;
   Time batch_began_;
   Time rests_until_;

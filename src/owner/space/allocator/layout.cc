@@ -24,6 +24,10 @@ uint32_t Layout::footprint(uint32_t size) const {
   return static_cast<uint32_t>(std::clamp<uint64_t>(aligned, smallest_block_, UINT32_MAX));
 }
 
+uint64_t Layout::largest_size_in(uint64_t bytes) const {
+  return bytes < smallest_block_ ? 0 : bytes / page_bytes_ * page_bytes_;
+}
+
 void Layout::occupy(Range range, SlotId slot) {
   holes_.remove(range);
   free_ranges_.remove(range);

@@ -20,6 +20,7 @@ class Layout {
 
   // The bytes that a value of `size` takes up.
   uint32_t footprint(uint32_t size) const;
+  uint64_t largest_size_in(uint64_t bytes) const;  // Whose footprint is no more than these.
 
   void occupy(Range range, SlotId slot);  // Within a hole.
   void vacate(Range range);               // Of a block that is not spare.

@@ -8,10 +8,10 @@
 
 namespace poolkv::owner {
 
-void Headroom::note_allocated(uint64_t size, uint64_t fetched, Time now) {
+void Headroom::note_allocated(uint64_t size, uint64_t fetched, bool counts_for_rate, Time now) {
   const double memory = in_seconds(kRateMemory);
   bytes_per_second_ *= std::exp(-in_seconds(now - std::exchange(last_allocated_, now)) / memory);
-  bytes_per_second_ += static_cast<double>(size) / memory;
+  bytes_per_second_ += counts_for_rate ? static_cast<double>(size) / memory : 0;
   if (++allocations_ % kSizeMemory == 0) {
     last_round_ = std::exchange(this_round_, {});
   }

@@ -12,7 +12,7 @@ class Headroom {
   explicit Headroom(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
 
   // `fetched` is the room that reads under way have taken, with this block if it is theirs.
-  void note_allocated(uint64_t size, uint64_t fetched, Time now);
+  void note_allocated(uint64_t size, uint64_t fetched, bool counts_for_rate, Time now);
 
   uint64_t bytes() const;
   // The bytes of fragments that are not worth moves.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
 #include "owner/space/tuning.h"
 
 namespace poolkv::owner {
@@ -72,7 +73,7 @@ int64_t QuotaOrder::pending_ahead_of(protocol::NamespaceId space) const {
 
 QuotaOrder::Rank QuotaOrder::rank(protocol::NamespaceId space, int64_t more_bytes) const {
   const auto account = accounts_.find(space);
-  if (account == accounts_.end()) {
+  if (account == accounts_.end() || !enforced(Safeguard::kEvictByQuota)) {
     return {without_quota_};
   }
   const auto [quota, known, gained] = account->second;
