@@ -115,14 +115,22 @@ A client of 0.1 verifies no view, and takes its hits from the index without a wo
 | An empty index for such a client | The index is handed over before the client names its format. |
 | The annex's `hits_suspended` | 0.1 has no annex. |
 | No serving lease where older clients look | They would report a restore that is merely late as a failure. |
-| **Epochs of their own, which do not agree** | A hit needs the entry's epoch to equal the lease's. Newer clients read both from what was padding. |
+| **An epoch that no entry has** | A hit needs the entry's epoch to equal the lease's. Newer clients read the true one from what was padding. |
 
-**Fix.** The older epochs agree only where a new client would trust a view: the owner trusts its memory, and the value was not written in place. For the rest an older
-client asks its owner, which reads the copy before it leases it. When trust ends, their hits do at the next renewal.
+**Fix.** While a client of 0.1 is attached, and none of 0.2, its owner shows older clients such an epoch. It then asks for every value, and the owner reads the copy before it leases
+it, unless a new client would trust the view.
 
-**Tests.** `test_no_view_of_a_value_that_was_written_in_place_is_trusted` and `test_an_older_client_gets_the_other_holders_copy`, each with 0.1, and
-`PoolTest.AnOlderClientHitsOnlyWhatNeedsNoVerifying`.
+**Tests.** `test_no_view_of_a_value_that_was_written_in_place_is_trusted` and `test_an_older_client_gets_the_other_holders_copy`, each with 0.1.
 
-**Cost.** It falls on clients of 0.2 too, which read the same fields, and need it for [K16](bug-K16-values-that-share-a-checksum.md#older-clients). Without trust they have no local hits:
-`contains_locally` says so, and hence their engines' events; a read with a timeout of 0 gives `Retry`; and all of a host's older readers share one thread's checksums.
-This was not timed.
+**Still open** beside a client of 0.2, and until the owner's next survey and renewal, since it knows such a client only by its silence. `test_the_first_view_of_a_client_of_0_1_is_verified` is expected to fail.
+The first fix had no such gap: it always hid from older clients what a new one would verify. That was [bug 780](bug-780-older-clients-lost-their-hits.md). To hide at each handshake would bring
+that back for moments.
+
+**Cost.** Clients of 0.1 have no hits, and share one thread's checksums. The first fix was timed; a client of 0.2 now pays only for the puts.
+A client of 0.2, with one owner that does not trust its memory, on a busy machine. Medians of 40, in three alternate runs:
+
+| | cef8f569 | With the fix |
+|---|---|---|
+| `put_many` of 16 blocks of 2 MiB | 8.9, 11.3, 8.2 ms | 13.7, 12.7, 12.2 ms |
+| `restore_into` of those | 4.9, 5.1, 3.6 ms | 7.7, 6.2, 6.1 ms |
+| `get` of 4 KiB | 1, 1, 1 µs | 27, 27, 102 µs |

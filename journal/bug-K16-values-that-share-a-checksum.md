@@ -35,14 +35,14 @@ With only AVX2, the checksum alone no longer uses the CRC32 instruction beside t
 They know only the CRC32C, so their owner does the rest.
 
 - **Writers.** Before it sends such a put anywhere, it reads the bytes, compares the CRC32C, and adds the second CRC.
-- **Readers.** It [verifies for them](bug-27-stray-writes.md#clients-that-cannot-verify), and lends them no links, since only the worker checks what comes on those.
+- **Readers.** It [verifies for those of 0.1](bug-27-stray-writes.md#clients-that-cannot-verify).
 
 **Tests.** `test_nor_is_it_taken_for_one_that_an_older_client_wrote`, `test_an_older_client_gets_the_other_holders_copy` and `OlderClients.*`.
 
-**Cost.** An older client's put is read once more, on the owner's one scrubbing thread. This was not timed.
+**Cost.** An older client's put is read once more, on the owner's one scrubbing thread. Bug 27 has the figures.
 
 **Still open,** each with a test that is expected to fail:
 
 - A value from before `upgrade finish`. Format 11's records have no room for the second CRC, and to take it later would vouch for whatever lies there by then.
-- An older reader whose owner trusts its memory. Its views and its copies take the same hits, so either both ask the owner or neither does. We left those
-  hosts their hits and direct reads: a new client's views there are not verified at all. `--trust-memory no` closes it.
+- A reader of 0.2, or one of 0.1 whose owner trusts its memory. To verify for 0.2 was built, and worked. It was undone, since it took away every local hit, and that
+  [broke programs in plain use](bug-780-older-clients-lost-their-hits.md).

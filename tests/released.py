@@ -12,6 +12,17 @@ RELEASED_VERSION = "0.1.0"
 RELEASE_0_2 = RELEASED.with_name("released-0.2")
 
 
+# For a script with a `store` of 0.1, whose host has "key": waits until its owner verifies for it.
+AWAIT_END_OF_HITS = """
+import time
+try:
+    while store.get("key", timeout=0):
+        time.sleep(0.02)
+except poolkv.Retry:
+    pass
+"""
+
+
 def with_client(release: str) -> dict[str, str]:
     """The environment for a Python whose `poolkv` is of "0.1", "0.2" or the "newest"."""
     if release == "newest":

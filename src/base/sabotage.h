@@ -194,8 +194,8 @@ enum class Safeguard {
   kDistrustInPlace,    // and trusts no view of a value that was written in place.
   kQuarantineWrites,   // A room that a device may write to outlasts its worker.
   kWithholdLeases,     // A copy beside a full budget is leased nothing that the index shows.
-  kHideFromOlder,      // An older client has only such hits as a newer one would trust.
-  kCheckForOlder,      // The owner verifies its other reads,
+  kHideFromOlder,      // A client that verifies no view takes no hits.
+  kCheckForOlder,      // The owner verifies its reads,
   kCompleteChecksums,  // and takes the second CRC of what it writes.
   // Upgrades.
   kDecideBeforeRising,  // No master raises its format before the root has committed that all will.

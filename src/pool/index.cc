@@ -59,8 +59,6 @@ void Index::publish(const IndexEntry& published) {
   entry.offset = published.extent.offset;
   entry.size = published.extent.size;
   entry.epoch = published.epoch;
-  entry.epoch_for_older =
-      published.was_in_place && enforced(Safeguard::kHideFromOlder) ? Epoch{} : published.epoch;
   entry.castagnoli_crc = published.checksum.castagnoli;
   entry.ieee_crc = *published.checksum.ieee;
   entry.has_space = published.space.has_value();
@@ -93,15 +91,21 @@ void Index::unpublish(const Digest& key) {
   }
 }
 
-void Index::set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool is_memory_trusted) {
+void Index::set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool hides_from_older) {
   ServingLease& lease = leases_[raw(shard)];
   if (lease.epoch != epoch) {
     lease.deadline = Time();  // So that neither epoch is ever seen with the other's deadline.
     lease.epoch = epoch;
   }
-  const bool hides = epoch != Epoch{} && !is_memory_trusted && enforced(Safeguard::kHideFromOlder);
+  const bool hides = epoch != Epoch{} && hides_from_older && enforced(Safeguard::kHideFromOlder);
   lease.epoch_for_older = hides ? kEpochOfNoEntry : epoch;
   lease.deadline = deadline;
+}
+
+void Index::show_to_older(GroupId last_shard) {
+  for (ServingLease& lease : std::span(leases_, raw(last_shard) + 1)) {
+    lease.epoch_for_older = lease.epoch.load();
+  }
 }
 
 }  // namespace poolkv::pool

@@ -4,8 +4,8 @@
 // It is a hash table of chains whose nodes are the slots' own entries, so it never fills, rehashes
 // or keeps tombstones. A reader that meets a change misses and asks the owner: it never waits.
 //
-// Clients before release 0.3 verify half of a checksum, or none. They compare epochs of their own,
-// which agree only for what needs no verifying, and so they ask the owner for the rest.
+// Clients before release 0.3 read the lease's epoch from a field of their own. Where that is one
+// that no entry has, they take no hits, and ask the owner.
 #pragma once
 
 #include <atomic>
@@ -34,7 +34,8 @@ class Index {
   // For a slot that is leased by a reply, and so may not be published.
   void set_ieee_crc(SlotId slot, uint32_t crc);
   uint32_t ieee_crc(SlotId slot) const;
-  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool is_memory_trusted);
+  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool hides_from_older);
+  void show_to_older(GroupId last_shard);
 
   // Spares hits on the first `slots` their page faults.
   void populate(uint16_t shards, uint32_t slots) const;
@@ -61,11 +62,6 @@ class Index {
   // this is left out, and its readers ask the owner.
   static constexpr int kLongestChain = 64;
 
-  static Epoch epoch_of(const auto& lease_or_entry) {
-    const Epoch epoch = lease_or_entry.epoch;
-    return epoch != Epoch{} ? epoch : lease_or_entry.epoch_for_older.load();
-  }
-
   Link& head_of(const Digest& key) const;
   bool is_full(const Link& head) const;
 
@@ -83,6 +79,11 @@ struct Index::ServingLease {
   std::atomic<Epoch> epoch_for_older;
   std::atomic<Epoch> epoch;  // Zero with an owner before release 0.3.
   std::atomic<Time> deadline;
+
+  Epoch current() const {
+    const Epoch own = epoch;
+    return own != Epoch{} ? own : epoch_for_older.load();
+  }
 };
 
 struct alignas(64) Index::Entry {
@@ -91,14 +92,13 @@ struct alignas(64) Index::Entry {
   std::atomic<uint64_t> key_low;
   std::atomic<uint64_t> offset;
   std::atomic<uint32_t> size;
-  std::atomic<Epoch> epoch_for_older;
+  std::atomic<Epoch> epoch;
   std::atomic<uint32_t> castagnoli_crc;
   Link next;
   std::atomic<bool> has_space;  // Not with an owner before release 0.3.
   std::atomic<protocol::NamespaceId> space;
   std::atomic<bool> was_copied;    // Likewise.
   std::atomic<uint32_t> ieee_crc;  // Likewise.
-  std::atomic<Epoch> epoch;        // Likewise.
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
 };
@@ -117,7 +117,7 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
       return IndexRead{{key,
                         SlotId{link - 1},
                         {entry.offset, entry.size},
-                        epoch_of(entry),
+                        entry.epoch,
                         {entry.castagnoli_crc, entry.ieee_crc.load()},
                         entry.has_space ? std::optional(entry.space.load()) : std::nullopt,
                         !entry.was_copied},
@@ -139,9 +139,9 @@ inline bool Index::shows_as_copied(SlotId slot) const {
 
 inline Epoch Index::serving_epoch(GroupId shard) const {
   const ServingLease& lease = leases_[raw(shard)];
-  const Epoch epoch = epoch_of(lease);
+  const Epoch epoch = lease.current();
   const Time deadline = lease.deadline;
-  return epoch_of(lease) == epoch && Clock::now() < deadline ? epoch : Epoch{};
+  return lease.current() == epoch && Clock::now() < deadline ? epoch : Epoch{};
 }
 
 inline void Index::prefetch_tables() const {

@@ -57,6 +57,7 @@ class LeaseTable {
   // without arriving. Only one of the two succeeds.
   bool arrive();
   bool turn_away();
+  bool is_present() const;  // It has arrived, and not closed since.
   // The worker's word that it will open no more views, and fill no more slots. From then on only
   // open views hold anything, whatever the owner has claimed or reserved for it.
   void close();

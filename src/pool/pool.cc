@@ -110,7 +110,16 @@ void Pool::unpublish(const Digest& key) {
 }
 
 void Pool::set_serving_lease(GroupId shard, Epoch epoch, Time deadline) {
-  index_.set_serving_lease(shard, epoch, deadline, annex().trusts_memory);
+  const std::lock_guard lock(leases_mutex_);
+  last_shard_ = std::max(last_shard_, shard);
+  index_.set_serving_lease(shard, epoch, deadline, hides_from_older_);
+}
+
+void Pool::hide_from_older(bool hides) {
+  const std::lock_guard lock(leases_mutex_);
+  if (std::exchange(hides_from_older_, hides) && !hides) {
+    index_.show_to_older(last_shard_);
+  }
 }
 
 void Pool::lend(WorkerId worker, SlotId slot, Checksum checksum) {

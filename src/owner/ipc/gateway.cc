@@ -59,6 +59,7 @@ class SocketGateway final : public Gateway {
   void stop_watching(Worker& worker);
   void remove(Worker& worker);
   void remove_those_departed();
+  void decide_on_older_hits();
   void survey();
 
   const GatewayOptions options_;
@@ -259,6 +260,7 @@ void SocketGateway::read_request(Worker& worker) {
     const std::optional<Format> named = format_named_by(*message);
     worker.format = named.value_or(Format::k10);
     events_->on_worker_format(worker.id, worker.format);
+    decide_on_older_hits();
     if (named) {
       return;
     }
@@ -353,6 +355,17 @@ void SocketGateway::remove_those_departed() {
   reaper_.collect(*memory_, kUsualFreeing);
 }
 
+// Clients of release 0.2 read the same fields as those of 0.1, and rely on their hits.
+void SocketGateway::decide_on_older_hits() {
+  const auto has = [&](auto is_it) {
+    return std::ranges::any_of(workers_, [&](const auto& entry) { return is_it(*entry.second); });
+  };
+  const auto is_of_0_2 = [](const Worker& worker) {
+    return worker.socket && worker.format == Format::k11;
+  };
+  pool_->hide_from_older(has(takes_unverified_views) && !has(is_of_0_2));
+}
+
 void SocketGateway::survey() {
   if (listener_->is_in_place()) {
     is_reachable_ = true;
@@ -382,6 +395,7 @@ void SocketGateway::survey() {
       facts.oldest_lease_seconds = seconds;
     }
   }
+  decide_on_older_hits();
   const std::lock_guard lock(mutex_);
   facts_ = facts;
 }

@@ -1,5 +1,7 @@
 #include "owner/ipc/worker.h"
 
+#include <poll.h>
+
 #include "base/format_mark.h"
 #include "pool/handover.h"
 
@@ -89,6 +91,13 @@ bool is_answered_in_a_page(const protocol::WorkerRequest& request) {
 std::optional<Format> format_named_by(ByteSpan message) {
   const auto [format, rest] = split_mark(message);
   return rest.empty() && is_spoken(format) ? std::optional(format) : std::nullopt;
+}
+
+// Any later one names its format before it arrives.
+bool takes_unverified_views(const Worker& worker) {
+  pollfd unread{worker.socket.get(), POLLIN, 0};
+  return worker.socket && worker.format == Format::k10 && worker.leases->is_present() &&
+         (worker.has_spoken || poll(&unread, 1, 0) == 0);
 }
 
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format) {

@@ -47,6 +47,9 @@ bool is_answered_in_a_page(const protocol::WorkerRequest& request);
 // For a worker's first message. That of a client of release 0.1 is a request.
 std::optional<Format> format_named_by(ByteSpan message);
 
+// Whether it is known to be a client of release 0.1, and may still take hits.
+bool takes_unverified_views(const Worker& worker);
+
 // Empty if the message is not one that the client would ever send.
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format);
 

@@ -16,10 +16,11 @@ from harness import (
     payload,
     read,
     running,
+    spoil,
     wait_until,
 )
 from known_bugs import known_bug, promise
-from released import with_client
+from released import AWAIT_END_OF_HITS, with_client
 
 # Its child stands for a device, which outlives the process that gave it the pages.
 WORKER_WITH_A_DEVICE = """
@@ -46,6 +47,7 @@ with pinning.pinned(address_of(slot), MIB) as write:
 READER = """
 import sys, poolkv
 store = poolkv.connect(sys.argv[1], timeout=60)
+{}
 value = sys.stdin.buffer.read()
 while True:
     try:
@@ -135,5 +137,21 @@ def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, 
             restart(owner)
         assert read(store, "key") == value
         write(b"late")
-    command = sys.executable, "-c", READER, owner.socket
+    reader = READER.format(AWAIT_END_OF_HITS if client == "0.1" else "")
+    command = sys.executable, "-c", reader, owner.socket
     run(command, input=value, env=with_client(client), check=True, timeout=PATIENCE)
+
+
+@known_bug(27)
+def test_the_first_view_of_a_client_of_0_1_is_verified(start_cluster):
+    flags = ["--owner-flags=--trust-memory no --scrub-rate 0"]
+    for _ in range(5):  # The owner may happen to notice the client in time.
+        cluster = start_cluster(masters=1, owners=2, flags=flags)
+        owner, store, value = cluster.owners[0], cluster.connect(0), payload("value", MIB)
+        store.put("key", value, timeout=PATIENCE)
+        spoil(owner, store, "key")
+        command = sys.executable, "-c", READER.format(""), owner.socket
+        done = run(command, input=value, stderr=PIPE, env=with_client("0.1"), timeout=PATIENCE)
+        assert not done.stderr
+        with promise():
+            assert done.returncode == 0

@@ -21,7 +21,7 @@ from harness import (
     wait_until,
 )
 from known_bugs import known_bug, promise
-from released import RELEASE_0_2, use_programs, with_client
+from released import AWAIT_END_OF_HITS, RELEASE_0_2, use_programs, with_client
 
 NO_SCRUB = ["--owner-flags=--trust-memory no --scrub-rate 0"]
 WRITER = """
@@ -31,6 +31,7 @@ poolkv.connect(sys.argv[1], timeout=60).put("key", sys.stdin.buffer.read(), time
 READER = """
 import poolkv, sys
 store, buffer = poolkv.connect(sys.argv[1], timeout=60), bytearray(2 << 20)
+{}
 if sys.argv[2] == "view":
     got = store.get("key", timeout=60)
 else:
@@ -130,19 +131,14 @@ def test_nor_is_it_taken_for_one_that_an_older_client_wrote(start_cluster, clien
     assert as_copy(cluster.connect(host)) is None
 
 
-@pytest.mark.parametrize(
-    ("client", "way", "trust"),
-    [
-        *((client, way, "no") for client in ("0.1", "0.2") for way in ("view", "copy")),
-        pytest.param("0.2", "copy", "yes", marks=known_bug("K16")),
-    ],
-)
-def test_an_older_client_gets_the_other_holders_copy(start_cluster, client, way, trust):
-    flags = [f"--owner-flags=--trust-memory {trust} --scrub-rate 0"]
-    cluster = start_cluster(masters=1, owners=2, flags=flags)
+@pytest.mark.parametrize("client", ["0.1", pytest.param("0.2", marks=known_bug("K16"))])
+@pytest.mark.parametrize("way", ["view", "copy"])
+def test_an_older_client_gets_the_other_holders_copy(start_cluster, client, way):
+    cluster = start_cluster(masters=1, owners=2, flags=NO_SCRUB)
     cluster.connect(0).put("key", RIGHT, timeout=PATIENCE)
     misplace(cluster)
-    command = sys.executable, "-c", READER, cluster.owners[0].socket, way
+    reader = READER.format(AWAIT_END_OF_HITS if client == "0.1" else "")
+    command = sys.executable, "-c", reader, cluster.owners[0].socket, way
     is_right = run(command, stdout=PIPE, env=with_client(client), check=True).stdout == RIGHT
     with promise():
         assert is_right

@@ -62,7 +62,7 @@ TEST_F(OlderClients, AreLeasedNoChangedCopy) {
 
 TEST_F(OlderClients, CallsKeepTheirDeadlinesWhileChecksAreHeldUp) {
   ASSERT_EQ(put(), Outcome::kApplied);
-  speak(Format::k11);
+  speak(Format::k10);
   rig_.hold_checks(true);
   EXPECT_EQ(get(), Status::kOverloaded);
   EXPECT_EQ(put({8}), Outcome::kTimedOut);

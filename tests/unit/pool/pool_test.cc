@@ -124,21 +124,19 @@ TEST_F(PoolTest, OnlyACopiedValueShowsAsOne) {
   }
 }
 
-TEST_F(PoolTest, AnOlderClientHitsOnlyWhatNeedsNoVerifying) {
+TEST_F(PoolTest, AnOlderClientAloneCanBeKeptFromHits) {
   // Where releases 0.1 and 0.2 look.
   const Mapping index =
       *Mapping::of(pool_->index_file(), Index::bytes_for(kSlots), Access::kReadOnly);
   const auto& of_lease = *index.at<std::atomic<Epoch>>(uint64_t{raw(kShard)} * 16);
   const auto& of_entry = *index.at<std::atomic<Epoch>>(kMiB + uint64_t{raw(kSlot)} * 64 + 36);
-  for (const bool is_trusted : {true, false}) {
-    for (const bool was_in_place : {false, true}) {
-      pool_->annex().trusts_memory = is_trusted;
-      pool_->set_serving_lease(kShard, Epoch{1}, Time::max());
-      pool_->publish({.key = kKey, .slot = kSlot, .epoch = Epoch{1}, .was_in_place = was_in_place});
-      EXPECT_NE(of_lease.load(), Epoch{});
-      EXPECT_EQ(of_entry.load() == of_lease.load(), is_trusted && !was_in_place);
-      EXPECT_TRUE(claim());
-    }
+  pool_->publish({.key = kKey, .slot = kSlot, .epoch = Epoch{1}});
+  for (const bool hides : {true, false}) {
+    pool_->hide_from_older(hides);
+    pool_->set_serving_lease(kShard, Epoch{1}, Time::max());
+    EXPECT_NE(of_lease.load(), Epoch{});
+    EXPECT_EQ(of_entry.load() == of_lease.load(), !hides);
+    EXPECT_TRUE(claim());
   }
 }
 

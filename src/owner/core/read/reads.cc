@@ -85,12 +85,8 @@ void Reads::begin(uint64_t id) {
   const protocol::Read& request = read.request;
   read.items.resize(request.keys.size());
   read.lifetime = std::make_shared<bool>();
-  // Only the worker checks what comes on a lent link.
-  const bool needs_owners_check = context_.lacks_second_crc(read.worker) &&
-                                  !context_.host.trusts_memory() &&
-                                  enforced(Safeguard::kCheckForOlder);
   const bool may_go_direct = *request.direct != protocol::Direct::kNo && !is_probe(request.mode) &&
-                             context_.format >= Format::k11 && !needs_owners_check;
+                             context_.format >= Format::k11;
   std::vector<uint16_t> to_probe;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
@@ -498,11 +494,10 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
       [this, ticket](FetchResult result) { on_fetched(ticket, result); }, item.only_from);
 }
 
-// A client of release 0.1 verifies no view, and one of 0.2 only the first CRC.
+// A client of release 0.1 verifies no view, so this does wherever a newer one would.
 bool Reads::must_check_for(WorkerId worker, const Copy& copy) const {
-  const Format format = context_.format_of(worker);
-  const bool can_verify = format >= (*copy.value.checksum.ieee != 0 ? Format::k12 : Format::k11);
-  return !can_verify && (copy.was_filled_in_place || !context_.host.trusts_memory()) &&
+  return context_.format_of(worker) == Format::k10 &&
+         (copy.was_filled_in_place || !context_.host.trusts_memory()) &&
          enforced(Safeguard::kCheckForOlder);
 }
 
