@@ -18,4 +18,7 @@ The only master cannot go too early, since no group is handed to a master that o
 
 **The tests** are in `test_host_names.py`.
 
-**The cost.** Each master asks for each host name once a second, and has a link to itself. An only master that answers its own name from `/etc/hosts` still needs the procedure above.
+**The cost.** Each master asks for each host name once a second, and has a link to itself.
+
+**Still open.** An only master that answers its own name from `/etc/hosts` needs the procedure above. It goes on serving meanwhile. It has no sign of the new host, nor that of it. Only the owners could tell it,
+and then whoever answers one owner's name lookups could retire the fleet's only disk. We did not build that. `test_it_succeeds_an_only_master_that_still_finds_itself_under_that_name` is expected to fail.

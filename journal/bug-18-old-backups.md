@@ -77,7 +77,7 @@ So an owner of a false history, or one that was off for 8,192 of a group's leade
 
 ## The records' own gaps
 
-A reader of that fix listed five. `test_witness_records.py` has a test of each.
+Readers of that fix listed six. `test_witness_records.py` has a test of each.
 
 | Gap | Fix |
 |---|---|
@@ -85,6 +85,7 @@ A reader of that fix listed five. `test_witness_records.py` has a test of each.
 | A stop wrote its last record, but synced it only if a second had passed. Nobody synced the folder. | Both are synced. |
 | With the socket in `/run` and no `--state-dir`, a boot took the record. | If the socket's folder is in memory, the default is one in `/var/tmp`, where any user can write. |
 | A hung folder blocked the start. | Only the writer's thread touches it. After 3 s the owner goes on, and abstains from roll calls until it has read the record, unless it has a kept pool or has heard a leader. |
+| A folder that could not be written only drew a warning, and its record was not read. | It is refused if it has no record, which is a mistake in the settings. Otherwise the record is read. |
 | The chart could not give `--fresh` to one start. | A file `SOCKET.fresh` does so, and that start removes it. A value in the chart would have restarted every owner. |
 
 We had turned down a sync before every answer. But a save needs none, and that is what engines do. The other choice was for a holder to sync before it confirms a revocation.

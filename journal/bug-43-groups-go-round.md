@@ -54,4 +54,5 @@ Two failed while other tests had the cores of the owners, with 82 changes of lea
 It now hands over after 300 ms of such answers, if it has its cores and most of its peers are well. It tells the target to take over at once, since Raft would first wait for one more late answer.
 `NodeTest.SuchALeaderHandsOverInTimeForTheOwnersLeases` shows it, on simulated links only. The cost: if all links between masters are that slow for that long, groups move where they had only paused.
 
-**Still open.** Masters that are all run less often than a lease lasts cannot renew it. `test_masters_that_are_hardly_run_cost_no_lease` is expected to fail.
+**Still open.** Masters that are all run less often than a lease lasts cannot renew it. Nor may an owner serve on, since it cannot tell them from masters that are cut off from it, and are acknowledging an overwrite.
+A longer lease only moves that line, and holds up every overwrite for as long whenever an owner dies. `test_masters_that_are_hardly_run_cost_no_lease` is expected to fail.

@@ -6,4 +6,4 @@
 
 **The fix.** A holder that stops asks only about copies that were vouched for, so any other question is a save's. It costs nothing.
 
-**Test.** `test_a_holder_saves_values_that_lie_on_a_bad_disk`.
+**Test.** `test_a_holder_saves_values_that_lie_on_a_bad_disk`. The sabotage switch is `know-older-saves`.

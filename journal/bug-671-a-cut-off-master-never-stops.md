@@ -10,4 +10,7 @@
 
 **Tests.** `test_a_cut_off_master_goes_while_the_fleet_works_without_it`, and `test_it_stays_if_it_is_cut_off_from_the_only_other_that_runs`.
 
-**Cost.** None. A master that no owner reaches either cannot tell, and stays until it hears somebody or is killed.
+**Cost.** None.
+
+**Still open.** A master that no owner reaches either stays until it hears somebody or is killed. It hears the same if a peer is dead, and must stay then, or the fleet would stop for a roll call once the cut heals.
+So no rule gets both right. `test_a_master_that_hears_nobody_goes_while_the_fleet_works` is expected to fail.

@@ -6,10 +6,11 @@
  *
  *   NoBackup    no disk is old, however many are lost
  *   OneBadDisk  only one disk is old or lost, beside the host of a master that has been removed
- *   Witnesses   half of the owners that it lists are live and remember the entry, or all of them do
+ *   Witnesses   half of the owners that it lists are live and remember the entry, or most of them do
  *
  * Nor does it take one in another group, which has been idle, while witnesses stop this one. With one
- * bad disk it needs no order, if it hears every master and most of the live owners.
+ * bad disk it needs no order, if it hears every master and most owners, or half of them with most
+ * of the live ones.
  *
  * A second part has three voters and enough witnesses. The voters restart, are restored, and take or
  * replace floors in any order. One that the owners cannot find goes by the others' floors.
@@ -25,8 +26,8 @@
  *   BREAK=4   more have checked in than are missing, and half are not enough
  *   BREAK=5   only those count that the master lists
  *   BREAK=6   they count by name, and so also after a restart
- *   BREAK=7   nobody waits for one that was silent already
- *   BREAK=8   unless none has checked in
+ *   BREAK=7   unless they include most of the live ones
+ *   BREAK=8   one that was silent already is missing too
  * Entries
  *   BREAK=9   no linked owner has seen an entry beyond the best log heard
  *   BREAK=10  in any group of this master
@@ -82,7 +83,7 @@ byte m;
 bool has_disks, lacks_entry, must_heal;
 
 /* What comes of the owners. */
-byte listed, remembering, live, live_linked, witnesses;
+byte listed, listed_linked, remembering, live, live_linked, witnesses;
 byte present, missing, silent;
 bool objects;
 
@@ -150,6 +151,7 @@ inline call_owner() {
   EITHER(has_restarted); EITHER(is_linked); EITHER(is_named);
   d_step {
     listed = listed + (state != Unlisted);
+    listed_linked = listed_linked + (state != Unlisted && is_linked);
     remembering = remembering + (state != Unlisted && !has_restarted);
     live = live + (state == Live);
     live_linked = live_linked + (state == Live && is_linked);
@@ -163,11 +165,12 @@ inline call_owner() {
   }
 }
 
-#define AWAITED (missing + ((present == 0 && RULE(8)) || !RULE(7) -> silent : 0))
-#define HAS_OWNERS (AWAITED == 0 || present + !RULE(4) > AWAITED)
+#define AWAITED (missing + (RULE(8) -> silent : 0))
+#define WINS_A_TIE ((2 * live_linked > live && RULE(7)) || !RULE(4))
+#define HAS_OWNERS (AWAITED == 0 || present + WINS_A_TIE > AWAITED)
 #define TAKES_FLOOR (has_disks && HAS_OWNERS && (!objects || !RULE(9)))
 #define IDLE_GROUP_TAKES_FLOOR (HAS_OWNERS && (!objects || !RULE(10)))
-#define ARE_ENOUGH_WITNESSES (listed > 0 && (2 * witnesses >= listed || remembering == listed))
+#define ARE_ENOUGH_WITNESSES (listed > 0 && (2 * witnesses >= listed || 2 * remembering > listed))
 
 /* Only entry 1 matters here, and the voters' first floors are older. By the first part, a master that
  * has enough owners hears one that objects to a log without it. */
@@ -220,6 +223,6 @@ active proctype fleet() {
          assert(!lacks_entry || !(TAKES_FLOOR || IDLE_GROUP_TAKES_FLOOR))
     :: else
     fi;
-    assert(TAKES_FLOOR || !must_heal || 2 * live_linked <= live)
+    assert(TAKES_FLOOR || !must_heal || 2 * listed_linked + (2 * live_linked > live) <= listed)
   }
 }

@@ -58,10 +58,11 @@ enum class Safeguard {
   kLendToLagging,      // A leader lends its group to a voter that can bring a member up to date.
   kRestFailedTargets,  // A transfer target that has failed to take over is held down.
   // The roll call.
-  kAwaitEveryVoter,   // Masters that restart elect nobody until every voter has answered,
-  kAwaitOwners,       // most of their owners have checked in,
-  kAwaitSeenEntries,  // and in every group some log has all that those have seen.
-  kCountEmptyDisks,   // A group stops unless a majority of its voters can vouch for their logs.
+  kAwaitEveryVoter,    // Masters that restart elect nobody until every voter has answered,
+  kAwaitOwners,        // most of their owners have checked in,
+  kAwaitSilentOwners,  // counting those that were silent,
+  kAwaitSeenEntries,   // and in every group some log has all that those have seen.
+  kCountEmptyDisks,    // A group stops unless a majority of its voters can vouch for their logs.
   // Orders to recover.
   kHearEveryMaster,     // None is taken while a master is neither linked nor named as gone,
   kAskOwnersToRecover,  // nor while an owner hears a disk that is not linked.
@@ -76,15 +77,17 @@ enum class Safeguard {
   kWitnessCommits,     // A log that lacks an entry which an owner has seen committed does not lead.
   kRefuteFalsePast,    // One that has applied what its leader lacks is never continued.
   kKeepWitnessRecord,  // An owner that restarts empty is still a witness.
-  kSaltTermSpans,      // Two leaders of one term never begin with the same entry.
-  kKeepApplied,        // No replica gives up an entry that it has applied.
-  kSuspectDisks,       // An owner uses no group of a master that may be a backup in another.
-  kSuspectAll,         // It uses no master at all once most of a group's voters seem to be.
-  kRememberBackups,    // The first right disk clears none of those.
-  kRecordCommits,      // A disk says that an idle group's last proposal is committed.
-  kDoubtForgotten,     // A term span that a commit history no longer lists is one that it lacks.
-  kOutbidBackups,      // A leader goes beyond any term that owners have heard from backups.
-  kDoubtFalseRoot,     // A root that lacks what has been seen retires no disk, and fences no owner.
+  kAbstainWhileOpening,  // No roll call counts it before its disk has opened,
+  kAbstainWhileUnread,   // and its witness record is read.
+  kSaltTermSpans,        // Two leaders of one term never begin with the same entry.
+  kKeepApplied,          // No replica gives up an entry that it has applied.
+  kSuspectDisks,         // An owner uses no group of a master that may be a backup in another.
+  kSuspectAll,           // It uses no master at all once most of a group's voters seem to be.
+  kRememberBackups,      // The first right disk clears none of those.
+  kRecordCommits,        // A disk says that an idle group's last proposal is committed.
+  kDoubtForgotten,       // A term span that a commit history no longer lists is one that it lacks.
+  kOutbidBackups,        // A leader goes beyond any term that owners have heard from backups.
+  kDoubtFalseRoot,  // A root that lacks what has been seen retires no disk, and fences no owner.
   // Who knows which owners are alive.
   kLeadInStep,           // A master that has lost touch with the root's leader gives up its shards.
   kFetchRelayedRosters,  // Those that it keeps hear of the members through an owner.
@@ -130,7 +133,8 @@ enum class Safeguard {
   kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
   kEndOnlyMismatches,   // or gives an error.
   kMendUnreadable,      // One that stays unreadable is replaced from another holder,
-  kGiveWayToSaves,      // and holds up no save of an unpinned value.
+  kGiveWayToSaves,      // and holds up no save of an unpinned value,
+  kKnowOlderSaves,      // not even a holder's in a format that does not call it one.
   kVerifyAfterJoining,  // No save counts on a load that began before it.
   kCountOnlyReadable,   // Copies on a disk that does not read are missing,
   kSparePools,          // but repair fills no pool with a disk's values.

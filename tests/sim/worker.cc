@@ -149,9 +149,14 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
 }
 
 std::optional<pool::IndexEntry> Worker::hit(const Digest& key) {
-  return pool_->may_be_cleared(key, cluster_.id_of(cluster_.namespace_of(key)))
-             ? std::nullopt
-             : pool_->hit(id_, key, owner_.clock());
+  if (pool_->may_be_cleared(key, cluster_.id_of(cluster_.namespace_of(key)))) {
+    return std::nullopt;
+  }
+  const std::optional<pool::IndexEntry> entry = pool_->hit(id_, key, owner_.clock());
+  world_.require(
+      !entry || owner_.run() != owner_run_ || !owner_.is_known_rot(pool_->bytes(entry->extent)),
+      "a copy was still served after its rot was found");
+  return entry;
 }
 
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Direct direct) {
@@ -160,9 +165,6 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Dir
     if (const auto entry = hit(keys[0])) {
       ++world_.tally.operations;
       succeeded_ = true;
-      world_.require(
-          owner_.run() != owner_run_ || !owner_.is_known_rot(pool_->bytes(entry->extent)),
-          "a copy was still served after its rot was found");
       hold_view(keys[0], floors[0], entry->slot, entry->extent, entry->checksum.castagnoli);
       return;
     }
@@ -254,15 +256,14 @@ void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Ex
   ++world_.tally.hits;
   ++views_;
   const ByteSpan bytes = pool_->bytes(extent);
-  // As a call that copies: whatever matches the checksum goes to the caller, and is judged as it
-  // is.
+  // A copy or a verified view goes to the caller if it matches, and is judged as it is.
   if (crc32c(bytes) == expected) {
     cluster_.oracle.saw_bytes(key, floor, bytes);
   } else {
     world_.require(
         cluster_.oracle.is_rotten(bytes) && Oracle::checksum_if_mended(bytes) == expected,
         "a copy that nothing had harmed did not match its checksum");
-    // A view would have been given out. It must still be the right value, but for the rot.
+    // Only an owner that trusts its memory gives this out. It must be right but for the rot.
     Bytes mended(bytes.begin(), bytes.end());
     Oracle::flip(mended);
     cluster_.oracle.saw_bytes(key, floor, mended);

@@ -10,12 +10,14 @@ bool has_seen_beyond(const std::vector<ObservedCommit>& observed_commits, EntryI
   });
 }
 
-// A backup may have been made while every owner was silent, so somebody must be present.
+// Those that a backup has as silent may have returned since, and be its only witnesses. So any two
+// sets that pass must share an owner.
 void RollCall::take(const Attendance& attendance) {
   present_ = attendance.present;
   absent_ = attendance.missing;
   awaits_strangers_ = attendance.lacks_strangers;
-  if (present_ == 0) {
+  wins_a_tie_ = attendance.present_and_live > attendance.missing.size();
+  if (enforced(Safeguard::kAwaitSilentOwners)) {
     absent_.insert(absent_.end(), attendance.silent.begin(), attendance.silent.end());
   }
   drop_the_excused();
@@ -31,7 +33,8 @@ void RollCall::drop_the_excused() {
 }
 
 std::span<const std::string> RollCall::awaited_owners() const {
-  const bool are_enough = present_ > absent_.size() || !enforced(Safeguard::kAwaitOwners);
+  const bool are_enough =
+      present_ + (wins_a_tie_ ? 1 : 0) > absent_.size() || !enforced(Safeguard::kAwaitOwners);
   return are_enough ? std::span<const std::string>() : absent_;
 }
 

@@ -3,8 +3,8 @@
 //
 // - Disks. Every voter has answered, on its own disk or on another at its address, and most are
 //   intact. That is the census itself: see census.h.
-// - Owners. Of those that this master's root lists, more have checked in than live ones are
-//   missing. Or else most of the group's voters have floors already, which the best log reaches.
+// - Owners. Of those that this master's root lists, most have checked in, or half with most of the
+//   live ones. Or else most of the group's voters have floors already, which the best log reaches.
 //   They may still need this replica's log, and owners cannot find a master that has just moved.
 //   One abstains while its disk, or most of the masters that it lists, may know better.
 // - Strangers. Every name on this master's command line is known to its disk, or is linked. One old
@@ -30,6 +30,7 @@ struct Attendance {
   size_t present = 0;
   std::vector<std::string> missing;
   std::vector<std::string> silent;  // Missing too, but they were so before the restart.
+  size_t present_and_live = 0;
   bool lacks_strangers = false;
 };
 
@@ -51,6 +52,7 @@ class RollCall {
   void drop_the_excused();
 
   size_t present_ = 0;
+  bool wins_a_tie_ = false;
   std::vector<std::string> absent_;
   std::set<std::string> excused_;
   bool awaits_strangers_ = false;

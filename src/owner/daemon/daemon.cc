@@ -298,15 +298,30 @@ bool Daemon::try_address(const std::string& address) {
          former_addresses_.insert(address).second;
 }
 
+// Like any former address, it can only bring news.
+void Daemon::follow_rumor(const std::string& address) {
+  bool has_found_root = false;
+  tell([&](Time) { has_found_root = core_.fleet_selector().has_found_root(); });
+  if (!has_found_root && former_addresses_.size() < kMostFormerAddresses && try_address(address)) {
+    spdlog::info("a master is said to be at {}", address);
+    dial(std::vector(masters_));
+  }
+}
+
 // Every host that it knows may have been replaced while it was away, or masters that have moved may
 // wait for it in their roll call. Without a keeper, a restart would empty its pool.
 void Daemon::look_for_lost_masters() {
   bool has_found_root = false;
   bool is_orphaned = false;
+  std::vector<protocol::MasterInfo> doubted;
   tell([&](Time now) {
     has_found_root = core_.fleet_selector().has_found_root();
     is_orphaned = core_.fleet_selector().is_orphaned(now);
+    doubted = core_.links().doubted_masters();
   });
+  for (const protocol::MasterInfo& master : doubted) {
+    follow_rumor(master.address);
+  }
   if ((has_found_root && !is_orphaned) || !searches_.due(Clock::now())) {
     return;
   }
@@ -600,17 +615,8 @@ void Daemon::on_disk_done(std::span<const DiskCompletion> completions) {
   act();
 }
 
-// Like any former address, it can only bring news.
 void Daemon::on_summons(const std::string& address) {
-  loop_.post([this, address] {
-    bool has_found_root = false;
-    tell([&](Time) { has_found_root = core_.fleet_selector().has_found_root(); });
-    if (!has_found_root && former_addresses_.size() < kMostFormerAddresses &&
-        try_address(address)) {
-      spdlog::info("a master has called from {}", address);
-      dial(std::vector(masters_));
-    }
-  });
+  loop_.post([this, address] { follow_rumor(address); });
 }
 
 void Daemon::on_unreachable(Incarnation peer) {

@@ -78,6 +78,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   [[noreturn]] void exit_and_keep_pool();
   void give_up_former_addresses();
   bool try_address(const std::string& address);  // False if it is dialled already.
+  void follow_rumor(const std::string& address);
   void look_for_lost_masters();
   void follow_moved_names();
   void do_periodic_tasks();

@@ -45,9 +45,22 @@ bool write_stored(const Fd& file, const StoredWitnessRecord& stored) {
   return pwrite(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
 }
 
-Result<std::filesystem::path> first_fit(std::span<const std::filesystem::path> stems) {
+Result<> check_witness_stem(const std::filesystem::path& stem) {
   // Whoever could plant a record could stop the fleet.
-  const Result<> made = make_private_folder(stems.front().parent_path());
+  if (Result<> made = make_private_folder(stem.parent_path()); !made) {
+    return made;
+  }
+  // One that has worked before is a fault, and no mistake in the settings.
+  if (access((stem.string() + ".witness0").c_str(), R_OK) != 0 &&
+      access(stem.parent_path().c_str(), W_OK) != 0) {
+    return Error{ErrorCode::kInvalidArgument,
+                 errno_error("cannot write to " + stem.parent_path().string()).message};
+  }
+  return {};
+}
+
+Result<std::filesystem::path> first_fit(std::span<const std::filesystem::path> stems) {
+  const Result<> made = check_witness_stem(stems.front());
   if (made) {
     return stems.front();
   }
@@ -70,6 +83,7 @@ class WitnessFilePair {
       files_[side] = Fd(::open(path.c_str(), flags, 0600));
       if (!files_[side]) {
         spdlog::warn(errno_error("cannot open " + path).message);
+        files_[side] = Fd(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
       }
       stored[side] = read_stored(files_[side]);
     }

@@ -3,13 +3,16 @@
 Or a name leads to another master for a while (bug 146).
 """
 
+import shutil
 import subprocess
+from collections.abc import Callable
 
 import pytest
 from changing_fleet import ChangingFleet
 
 from harness import BIN, running, wait_until
-from hosts import master_address, masters_at
+from hosts import Hosts, master_address, masters_at
+from known_bugs import known_bug, promise
 from network import between, dropping
 from volumes import private_mounts
 
@@ -64,6 +67,23 @@ def test_such_a_host_succeeds_it_once_it_is_added_by_its_ip_address(hosts, point
     fleet.announce("a")
     fleet.await_health()
     fleet.assert_serves("saved")
+
+
+@known_bug(137)
+def test_it_succeeds_an_only_master_that_still_finds_itself_under_that_name(
+    hosts: Hosts, point_names: Callable[[dict[str, str]], None]
+) -> None:
+    point_names(masters_at("a"))
+    fleet = ChangingFleet(hosts, "a", 2, listed={"a": "kv-a:7100"})
+    with private_mounts():
+        own = shutil.copy("/etc/hosts", hosts.dir / "own-hosts")
+        subprocess.run(["mount", "--bind", own, "/etc/hosts"], check=True)
+        fleet.nodes["a"].restart()
+    fleet.put("saved")
+    point_names({"a": NEW_ADDRESS})
+    fleet.start("a2")
+    with promise():
+        wait_until(fleet.nodes["a2"].is_ready, "the successor has caught up", 15)
 
 
 def test_the_status_says_what_such_a_host_needs_if_no_master_finds_it(hosts, point_names):

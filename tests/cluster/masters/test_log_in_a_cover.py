@@ -29,5 +29,5 @@ def test_a_restart_soon_after_a_cover_has_gone_loses_nothing(start_cluster):
     shut_down([master])
     boot([master])
 
-    wait_until(master.is_ready, "the master serves")
+    wait_until(master.is_ready, "the master serves", 15)
     assert set(contents(fleet.owners[1], ["before", "during"]).values()) == {b"saved"}

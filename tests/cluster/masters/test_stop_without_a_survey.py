@@ -7,8 +7,9 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import Node, wait_until
 from hosts import masters_at
+from known_bugs import known_bug, promise
 from network import between, dropping
 
 MASTERS = masters_at(*"abc")
@@ -50,3 +51,15 @@ def test_it_stays_if_it_is_cut_off_from_the_only_other_that_runs(masters):
     with dropping(*between(other.address, needed.address)):
         os.kill(needed.pid, signal.SIGTERM)
         wait_until(lambda: "staying" in needed.log(), "it stays")
+
+
+@known_bug(671)
+def test_a_master_that_hears_nobody_goes_while_the_fleet_works(masters: list[Node]) -> None:
+    cut_off = masters[-1]
+    others = (MASTERS["a"], MASTERS["b"], "127.0.2.0/24")
+    with dropping(*(rule for other in others for rule in between(other, cut_off.address))):
+        time.sleep(3)  # Until what the owners last said is void.
+        os.kill(cut_off.pid, signal.SIGTERM)
+        wait_until(lambda: "staying" in cut_off.log() or not cut_off.is_running(), "it decides")
+        with promise():
+            assert not cut_off.is_running()

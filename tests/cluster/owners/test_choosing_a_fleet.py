@@ -4,9 +4,11 @@ import time
 
 import pytest
 from changing_fleet import ChangingFleet
+from roll_calls import paused
 
-from harness import put_eventually, read, wait_until
-from hosts import master_address, masters_at
+from harness import Node, put_eventually, read, wait_until
+from hosts import Hosts, master_address, masters_at
+from known_bugs import known_bug, promise, throughout
 
 OURS = masters_at("m0", "m1", "m2")
 STRAY = {"m0": OURS["m0"]}
@@ -156,3 +158,30 @@ def test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its
         time.sleep(1)
     wait_until(former.nodes["b"].is_ready, "it has caught up")
     assert not (newcomer.data_dir / "cluster-id").exists()
+
+
+def miss_a_replacement(hosts: Hosts) -> tuple[ChangingFleet, Node]:
+    """Master c is down. Another fleet's empty a is where c last knew its own."""
+    former = ChangingFleet(hosts, "abcde", 2)
+    address = former.listed["a"]
+    former.kill("c")
+    former.replace_host("a")
+    newcomer = hosts.start_master("a", {"m0": master_address(30)}, disk="new", at=address)
+    wait_until(lambda: "link from" in newcomer.log(), "the newcomer listens")
+    return former, newcomer
+
+
+def test_nor_does_a_master_that_was_down_while_that_address_was_left(hosts: Hosts) -> None:
+    former, newcomer = miss_a_replacement(hosts)
+    former.start("c")
+    wait_until(former.nodes["c"].is_ready, "it has caught up")
+    assert not (newcomer.data_dir / "cluster-id").exists()
+
+
+@known_bug(132)
+def test_nor_does_it_if_it_hears_no_other_master(hosts: Hosts) -> None:
+    former, newcomer = miss_a_replacement(hosts)
+    with paused(former.masters("a2", *"bde")):
+        former.start("c")
+        with promise():
+            throughout(lambda: not (newcomer.data_dir / "cluster-id").exists())

@@ -162,7 +162,7 @@ def test_owners_that_have_lost_the_masters_keep_their_values_once_their_file_is_
 
 def test_owners_that_miss_the_replacement_of_the_last_host_they_know_find_the_masters(hosts):
     owners, _, moved = miss_the_last_hosts_replacement(hosts)
-    hosts.await_health(moved)
+    assert hosts.tool(moved, "wait", "--timeout", "15s").returncode == 0
     assert read(hosts.connect(owners[1]), "key") == b"value"
 
 

@@ -148,6 +148,22 @@ def test_a_record_that_is_read_late_still_objects(fleet: ChangingFleet, memory: 
     assert not fleet.nodes["a"].is_ready()
 
 
+def test_a_read_only_folder_gives_its_record_and_is_refused_if_it_has_none(
+    fleet: ChangingFleet, memory: Path
+) -> None:
+    outdate_a_backup(fleet)
+    crash(fleet.owners)
+    fleet.restore("a")
+    with private_mounts():
+        subprocess.run(["mount", "-o", "bind,ro", memory, memory], check=True)
+        boot(fleet.owners)
+        newcomer = fleet.hosts.start_owner(2, fleet.listed, "--state-dir", memory)
+    assert newcomer.exit_status() == 2
+    assert "--state-dir: cannot write" in newcomer.log()
+    fleet.start("a")
+    assert_none_elects(fleet.nodes["a"])
+
+
 def test_a_file_beside_the_socket_makes_one_start_fresh(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", owners=1)
     (owner,) = fleet.owners

@@ -40,7 +40,7 @@ def test_an_upgraded_fleet_starts_though_owners_have_former_disks(
             owner.argv += ["--state-dir", str(fleet.dir / "empty")]
     boot(nodes)
 
-    wait_until(master.is_ready, "the master serves")
+    wait_until(master.is_ready, "the master serves", 20)
 
 
 def test_a_fleet_starts_though_former_disks_open_only_now(start_cluster: Start) -> None:

@@ -39,11 +39,11 @@ if(POOLKV_SABOTAGE)
                  refute-false-past record-commits doubt-forgotten
                  hear-linked-masters rest-failed-targets
                  await-every-voter await-owners await-seen-entries keep-applied
-                 doubt-old-placement)
+                 await-silent-owners doubt-old-placement)
   set(tests ALoneVoter ABackupsUnapplied AFalseRoot WhatItHasCommitted NorIsItIfItsLastEntry
             ALongHistoryVouches NoOrderGivesUp ATransferTargetWhoseVotes
             WaitsForEveryVoterAnd WaitsForMostOwners NoGroupElectsWhileOne NoSideOfAFork
-            ALeaderWithAnOutdatedPlacement)
+            NoTwoSetsOfOwners ALeaderWithAnOutdatedPlacement)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=*.${test}*)

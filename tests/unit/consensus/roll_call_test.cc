@@ -16,15 +16,29 @@ std::vector<std::string> awaited_of(const Attendance& attendance,
   return {call.awaited_owners().begin(), call.awaited_owners().end()};
 }
 
-TEST(RollCallOfOwners, MoreMustBePresentThanLiveOnesAreMissing) {
+TEST(RollCallOfOwners, MostMustBePresentOrHalfWithMostOfTheLiveOnes) {
   EXPECT_THAT(awaited_of({}), testing::IsEmpty());
-  EXPECT_THAT(awaited_of({1, {"a"}, {"b"}}), testing::ElementsAre("a"));
-  EXPECT_THAT(awaited_of({2, {"a"}, {"b", "c"}}), testing::IsEmpty());
+  EXPECT_THAT(awaited_of({0, {}, {"a", "b"}}), testing::ElementsAre("a", "b"));
+  EXPECT_THAT(awaited_of({1, {"a"}, {}, 1}), testing::ElementsAre("a"));
+  EXPECT_THAT(awaited_of({2, {"a"}, {"b", "c"}, 2}), testing::ElementsAre("a", "b", "c"));
+  EXPECT_THAT(awaited_of({3, {"a"}, {"b"}}), testing::IsEmpty());
+  EXPECT_THAT(awaited_of({1, {}, {"b"}, 1}), testing::IsEmpty());
 }
 
-TEST(RollCallOfOwners, SilentOnesAreAwaitedOnlyWhileNobodyIsPresent) {
-  EXPECT_THAT(awaited_of({0, {}, {"a", "b"}}), testing::ElementsAre("a", "b"));
-  EXPECT_THAT(awaited_of({1, {}, {"b"}}), testing::IsEmpty());
+TEST(RollCallOfOwners, NoTwoSetsOfOwnersPassWithoutSharingOne) {
+  constexpr unsigned kEveryone = 0b1111;
+  const auto passes = [](unsigned present, unsigned live) {
+    Attendance attendance{.present = static_cast<size_t>(std::popcount(present))};
+    attendance.missing.resize(std::popcount(live & ~present));
+    attendance.silent.resize(std::popcount(kEveryone & ~live & ~present));
+    attendance.present_and_live = std::popcount(present & live);
+    return awaited_of(attendance).empty();
+  };
+  for (unsigned live = 0; live <= kEveryone; ++live) {
+    for (unsigned present = 0; present <= kEveryone; ++present) {
+      EXPECT_FALSE(passes(present, live) && passes(kEveryone & ~present, live));
+    }
+  }
 }
 
 TEST(RollCallOfOwners, AnExcusedOneCountsNeitherWay) {

@@ -92,6 +92,9 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DiskRestarts.CopiesFromRuns*)
   list(APPEND safeguards read-back-for-absent note-late-repairs doubt-records-after-loss)
   list(APPEND tests *.AllIsReadBackFor* *.NoReadBackCovers* *.WithoutMastersNoRecord*)
+  list(APPEND safeguards abstain-while-opening abstain-while-unread know-older-saves)
+  list(APPEND tests FleetSelector.AbstainsUntilItsDisk* FleetSelector.AbstainsUntilItsRecord*
+                    DiskTier.AHoldersSave*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

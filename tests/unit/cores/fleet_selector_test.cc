@@ -83,6 +83,29 @@ TEST(FleetSelector, TakesTheLatestAddressesFromAnyMasterAndIsServedOnlyAtThose) 
   EXPECT_TRUE(fleet_selector.is_own(LinkId{4}));
 }
 
+TEST(FleetSelector, AbstainsUntilItsDiskHasOpened) {
+  FleetSelector fleet_selector({"1"});
+  fleet_selector.set_opening_disk(true);
+  hear(fleet_selector, 1, of(kOurs), kStart);
+  EXPECT_FALSE(fleet_selector.choose(kStart));
+  EXPECT_TRUE(*fleet_selector.check_in(LinkId{1}, kStart).abstains);
+  fleet_selector.set_opening_disk(false);
+  EXPECT_FALSE(*fleet_selector.check_in(LinkId{1}, kStart).abstains);
+}
+
+TEST(FleetSelector, AbstainsUntilItsRecordIsReadOrItHasHeardALeader) {
+  FleetSelector reader({"1"}, {}, std::nullopt);
+  hear(reader, 1, of(kOurs), kStart);
+  EXPECT_TRUE(reader.choose(kStart));
+  EXPECT_TRUE(*reader.check_in(LinkId{1}, kStart).abstains);
+
+  FleetSelector hearer = reader;
+  reader.on_record_read({});
+  EXPECT_FALSE(*reader.check_in(LinkId{1}, kStart).abstains);
+  hear(hearer, 1, of(kOurs, true), kStart);
+  EXPECT_FALSE(*hearer.check_in(LinkId{1}, kStart).abstains);
+}
+
 TEST(FleetSelector, AMasterReachesOnlyTheOwnersThatItAnswersInTimeForALease) {
   Rig rig;
   const auto reach_with = [&](Duration latency) {

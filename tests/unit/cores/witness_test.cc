@@ -143,6 +143,19 @@ TEST_F(FalseRelayedRosterTest, ItIsActedOnWhileNothingSpeaksAgainstIt) {
   EXPECT_TRUE(fences_a_holder_once_it_leads());
 }
 
+// Bug 145. Consensus changes no votes by such a map.
+TEST_F(FalseRelayedRosterTest, AShardWithALaterRosterThanItsMastersMapSaysSo) {
+  EXPECT_FALSE(Rig().machine(kShard).has_outrun_placement());
+  ASSERT_TRUE(fences_a_holder_once_it_leads());
+  EXPECT_TRUE(rig_.machine(kShard).has_outrun_placement());
+
+  rig_.set_believing(false);  // The next leader has only the shard's log to go by.
+  rig_.machine(kShard).follow();
+  rig_.pass(100ms);
+  rig_.machine(kShard).lead(Term{4}, rig_.now());
+  EXPECT_TRUE(rig_.machine(kShard).has_outrun_placement());
+}
+
 TEST_F(FalseRelayedRosterTest, ItIsDroppedOnceAWitnessHas) {
   rig_.set_believing(false);
   EXPECT_FALSE(fences_a_holder_once_it_leads());

@@ -91,7 +91,8 @@ void Verifier::give_way(const protocol::Verify& request) {
     return;
   }
   // Older formats do not say. But a holder that stops asks only about what has been vouched for.
-  const bool is_save = *request.is_for_a_save || !copy->is_vouched_for ||
+  const bool is_save = *request.is_for_a_save ||
+                       (!copy->is_vouched_for && enforced(Safeguard::kKnowOlderSaves)) ||
                        !protocol::names(copy->holders, request.sender);
   if (is_save && loader_.is_stranded(*copy) && enforced(Safeguard::kGiveWayToSaves)) {
     disk_evictor_.evict(*copy);

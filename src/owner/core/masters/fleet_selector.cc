@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
 #include "protocol/timing.h"
 
 namespace poolkv::owner {
@@ -78,8 +79,7 @@ protocol::CheckIn FleetSelector::check_in(LinkId id, Time now) const {
   check_in.heard = disks_heard(link, now);
   check_in.sent = now;
   check_in.is_unattached = own_.version == LogIndex{} && !has_kept_pool_;
-  check_in.abstains = (is_opening_disk_ && own_.version == LogIndex{}) || may_be_outgrown(link) ||
-                      may_lack_testimony();
+  check_in.abstains = may_be_outgrown(link) || may_lack_testimony();
   check_in.disks_fleet = disks_fleet_;
   if (*check_in.is_unattached && witness_record_.fleet != FleetId{}) {
     speak_for_last_run(link, check_in);
@@ -98,7 +98,10 @@ void FleetSelector::speak_for_last_run(const Link& asker, protocol::CheckIn& che
 
 // A kept pool knows all that the record does, and so does a leader.
 bool FleetSelector::may_lack_testimony() const {
-  return is_record_unread_ && !has_kept_pool_ && !has_heard_leader_;
+  const bool lacks_disk = is_opening_disk_ && own_.version == LogIndex{};
+  const bool lacks_record = is_record_unread_ && !has_kept_pool_ && !has_heard_leader_;
+  return (lacks_disk && enforced(Safeguard::kAbstainWhileOpening)) ||
+         (lacks_record && enforced(Safeguard::kAbstainWhileUnread));
 }
 
 void FleetSelector::on_record_read(WitnessRecord record) {

@@ -57,6 +57,7 @@ void MasterLinks::on_link_up(LinkId link, DialledMaster master, Format format) {
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
+  doubted_masters_.erase(link);
   told_observed_commits_.erase(link);
   hedge_policy_.on_link_down(link);
   fleet_selector_.on_link_down(link);
@@ -84,9 +85,11 @@ void MasterLinks::note_leaders() {
 
 void MasterLinks::on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply) {
   protocol::CheckInReply taken = check_in_reply;
+  doubted_masters_.erase(link);
   if (check_in_reply.fleet == fleet_selector_.fleet() &&
       !accepts(kRootGroup, check_in_reply.membership_history)) {
-    taken.masters.clear();  // They would be the former ones, whatever version they claim.
+    // They may be the former ones, whatever version they claim.
+    doubted_masters_[link] = std::exchange(taken.masters, {});
   }
   fleet_selector_.on_check_in_reply(link, taken, state_.now);
   if (check_in_reply.fleet == fleet_selector_.fleet() ||
@@ -94,6 +97,14 @@ void MasterLinks::on_check_in_reply(LinkId link, const protocol::CheckInReply& c
     judge_disk(link, check_in_reply);
     runs_.on_answer(link, check_in_reply, suspect_disks_.suspects(link));
   }
+}
+
+std::vector<protocol::MasterInfo> MasterLinks::doubted_masters() const {
+  std::vector<protocol::MasterInfo> all;
+  for (const auto& [link, masters] : doubted_masters_) {
+    std::ranges::copy(masters, std::back_inserter(all));
+  }
+  return all;
 }
 
 void MasterLinks::judge_disk(LinkId link, const protocol::CheckInReply& check_in_reply) {

@@ -49,6 +49,9 @@ class MasterLinks {
   const MasterRuns& runs() const { return runs_; }
   HedgePolicy& hedge_policy() { return hedge_policy_; }
   void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply);
+  // As told by masters that lack a change of members which this owner has seen. Those may only have
+  // yet to learn that it was committed, from a newcomer whose roll call waits for this owner.
+  std::vector<protocol::MasterInfo> doubted_masters() const;
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
   bool is_current(LinkId link, const protocol::ShardReply& reply) const;
@@ -160,6 +163,7 @@ class MasterLinks {
   Time last_frames_;
   std::set<LinkId> links_;
   std::set<LinkId> told_observed_commits_;
+  std::map<LinkId, std::vector<protocol::MasterInfo>> doubted_masters_;
   HedgePolicy hedge_policy_;
   FleetSelector fleet_selector_;
   SuspectDisks suspect_disks_;
