@@ -91,7 +91,7 @@ Readers of that fix listed six. `test_witness_records.py` has a test of each.
 We had turned down a sync before every answer. But a save needs none, and that is what engines do. The other choice was for a holder to sync before it confirms a revocation.
 That misses a holder which is off, and revocations name no commit.
 
-**The cost.** Those writes wait for one more sync, which all of a host's share: never beyond their deadline or 250 ms, and not at all while the folder's syncs take longer than that.
+**The cost.** Those writes wait for one more sync, which all of a host's share: never beyond their deadline or 500 ms, and not at all while a sync takes over 250 ms.
 
 ## What is still open
 

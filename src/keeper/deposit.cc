@@ -138,6 +138,12 @@ void Deposit::tend() {
     send_all_again();
   }
   flush();
+  tended_socket_ = has_keeper() ? socket_.get() : -1;
+}
+
+bool Deposit::would_still_have_keeper() const {
+  pollfd wanted{.fd = tended_socket_, .events = POLLIN};
+  return wanted.fd >= 0 && poll(&wanted, 1, 0) == 0;
 }
 
 void Deposit::send_all_again() {

@@ -33,6 +33,7 @@ class Deposit {
   // Notices that the keeper has gone, looks for another, and sends what could not be sent.
   void tend();
   bool has_keeper() const { return socket_ && !is_keeper_leaving_; }
+  bool would_still_have_keeper() const;  // After `tend`. For any thread.
   const std::string& path() const { return path_; }
 
  private:
@@ -47,6 +48,7 @@ class Deposit {
 
   std::string path_;
   Fd socket_;
+  std::atomic<int> tended_socket_ = -1;
   bool is_keeper_leaving_ = false;
   Parcels parcels_;
   Receipt* receipt_ = nullptr;

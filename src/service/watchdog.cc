@@ -26,6 +26,7 @@ void watch_turns(const std::stop_token& stop, Duration timeout, const Watchdog::
     hung = std::exchange(last_turn, turn) == turn ? hung + kBetweenWatchdogsLooks : 0s;
     if (hung > timeout && signs.may_end()) {
       spdlog::error("ending, since the main thread has hung for {}", format_duration(timeout));
+      signs.before_end();
       exit_at_once(kExitFailure);
     }
     if (hung > timeout && !was_overdue) {

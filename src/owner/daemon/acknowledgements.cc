@@ -5,6 +5,8 @@
 namespace poolkv::owner {
 namespace {
 
+constexpr Duration kLongestHold = 2 * WitnessFiles::kLongestSync;  // Another may be under way.
+
 struct WriteAnswer {
   protocol::RequestId id{};
   bool is_acknowledgement = false;
@@ -82,7 +84,7 @@ void Acknowledgements::hold(Replies& replies) {
     }
     ticket = ticket ? *ticket : sync_();
     held_.push_back({write.key(), std::move(reply), *ticket,
-                     std::min(write.mapped(), Clock::now() + WitnessFiles::kLongestSync)});
+                     std::min(write.mapped(), Clock::now() + kLongestHold)});
   }
 }
 

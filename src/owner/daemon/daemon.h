@@ -36,6 +36,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
     protocol::CheckInReply inherited_fleet;
     std::unique_ptr<FileDrive> drive;  // Null without a disk.
     std::unique_ptr<WitnessFiles> witness_files;
+    Incarnation hung_predecessor{};
   };
 
   struct Ending {
@@ -51,7 +52,10 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   // For any thread.
   Time last_turn() const { return last_periodic_tasks_; }
-  bool would_have_heir() const { return is_keeper_known_ && !is_draining_; }  // If it crashed now.
+  bool would_have_heir() const {
+    return is_keeper_known_ && !is_draining_ && parts_.kept->is_still_kept();
+  }
+  Incarnation latest_incarnation() const { return latest_incarnation_; }
   bool is_ready();
   void collect(service::Metrics& metrics);
 
@@ -101,6 +105,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void on_disk_dropped(std::string_view reason) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_format_raised(Format format) override;
+  Incarnation hung_predecessor() const override { return parts_.hung_predecessor; }
   void on_fenced() override;
   void on_fleet_replaced(const protocol::CheckInReply& successor) override;
 
@@ -147,6 +152,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   bool has_had_stop_signal_ = false;
   std::atomic<bool> is_pool_kept_ = false;
   std::atomic<bool> is_keeper_known_ = false;  // To the masters.
+  std::atomic<Incarnation> latest_incarnation_ = parts_.hung_predecessor;
   std::atomic<bool> is_draining_ = false;
   Time pool_was_kept_ = started_;  // Its keeper may be starting too.
   Ticker complaints_{kComplaintInterval};

@@ -40,12 +40,14 @@ Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoint
   if (!identity) {
     return identity.error();
   }
+  const StartNotes notes = read_start_notes(options);
   const Result<GatewayOptions> door = gateway_options(options);
   auto gateway = door ? Gateway::open(*door) : door.error();
   if (!gateway) {
     return gateway.error();
   }
-  options.fresh |= take_order_to_be_fresh(options);
+  remove_start_notes(options);
+  options.fresh = notes.is_fresh;
   auto drive = create_drive(options);
   if (!drive) {
     return drive.error();
@@ -67,7 +69,8 @@ Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoint
                        std::move(*gateway),
                        inherited_fleet(),
                        std::move(*drive),
-                       std::move(*witness_files)};
+                       std::move(*witness_files),
+                       notes.hung_predecessor};
 }
 
 // A supervisor that is stopping an owner starts no heir.
@@ -96,7 +99,8 @@ Result<Daemon::Ending> serve(const Options& options) {
       options.daemon.hang_timeout,
       {.last_turn = [&] { return daemon.last_turn(); },
        .may_end =
-           [&] { return options.cache_only || (daemon.would_have_heir() && !is_stop_pending()); }});
+           [&] { return options.cache_only || (daemon.would_have_heir() && !is_stop_pending()); },
+       .before_end = [&] { note_hang(options, daemon.latest_incarnation()); }});
   return daemon.run();
 }
 

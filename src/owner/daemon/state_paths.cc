@@ -6,6 +6,8 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <fstream>
+
 namespace poolkv::owner {
 namespace {
 
@@ -47,6 +49,23 @@ std::vector<fs::path> choose_state_folders(const Options& options, const fs::pat
   return noted.empty() ? default_state_folders(socket.parent_path()) : std::vector{noted};
 }
 
+// Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.
+bool is_told_to_be_fresh(const fs::path& socket) {
+  const std::string order = socket.string() + ".fresh";
+  std::error_code is_absent;
+  const fs::file_time_type given = fs::last_write_time(order, is_absent);
+  if (is_absent) {
+    return false;
+  }
+  const fs::path trace = fs::exists(socket, is_absent) ? socket : socket.parent_path() / ".";
+  if (fs::last_write_time(trace, is_absent) > given) {
+    spdlog::warn("ignoring {}, since an owner has started or stopped after it was made", order);
+    return false;
+  }
+  spdlog::warn("starting as with --fresh, since {} is there", order);
+  return true;
+}
+
 }  // namespace
 
 std::vector<fs::path> choose_witness_stems(const Options& options) {
@@ -63,13 +82,23 @@ std::vector<fs::path> choose_witness_stems(const Options& options) {
   return stems;
 }
 
-bool take_order_to_be_fresh(const Options& options) {
-  const std::string order = options.socket + ".fresh";
-  const bool is_given = unlink(order.c_str()) == 0;
-  if (is_given) {
-    spdlog::warn("starting as with --fresh, since {} was there", order);
+StartNotes read_start_notes(const Options& options) {
+  if (options.fresh || is_told_to_be_fresh(options.socket)) {
+    return {.is_fresh = true};
   }
-  return is_given;
+  std::underlying_type_t<Incarnation> hung = 0;
+  std::ifstream(options.socket + ".hung") >> hung;
+  return {.hung_predecessor = Incarnation{hung}};
+}
+
+void remove_start_notes(const Options& options) {
+  for (const char* ending : {".fresh", ".hung"}) {
+    unlink((options.socket + ending).c_str());
+  }
+}
+
+void note_hang(const Options& options, Incarnation incarnation) {
+  std::ofstream(options.socket + ".hung") << raw(incarnation);
 }
 
 }  // namespace poolkv::owner

@@ -11,7 +11,14 @@ namespace poolkv::owner {
 // given is noted beside the socket, so that a run by hand finds that of the unit.
 std::vector<std::filesystem::path> choose_witness_stems(const Options& options);
 
-// Removes SOCKET.fresh, which stands for --fresh where no flag can be given to just one start.
-bool take_order_to_be_fresh(const Options& options);
+// What files beside the socket tell just one start.
+struct StartNotes {
+  bool is_fresh = false;  // SOCKET.fresh stands for --fresh where no flag can be given only once.
+  Incarnation hung_predecessor{};
+};
+
+StartNotes read_start_notes(const Options& options);  // Before this run makes its socket.
+void remove_start_notes(const Options& options);      // Once it has.
+void note_hang(const Options& options, Incarnation incarnation);
 
 }  // namespace poolkv::owner

@@ -98,6 +98,9 @@ class WitnessFilePair {
   // The files and their folder may be new, and the last run may have left its record unsynced.
   void sync_as_found() const {
     fdatasync(files_.back().get());
+    if (number_ > 1) {
+      return;  // The run that wrote the first has done the rest.
+    }
     fdatasync(files_.front().get());
     for (const std::filesystem::path& folder : {folder_, folder_ / ".."}) {
       fsync(Fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());

@@ -22,7 +22,7 @@ class WitnessFiles {
  public:
   enum class Ticket : uint64_t {};  // The later is the greater.
 
-  // No call waits for longer, and none at all for a device that takes so long.
+  // No call waits for a device that takes longer.
   static constexpr Duration kLongestSync = 250ms;
 
   // Takes the first of `stems` whose folder is fit, and fails only if none is: a full or hung

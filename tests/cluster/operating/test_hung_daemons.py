@@ -86,3 +86,23 @@ def test_a_hung_owner_without_a_keeper_stays(watched: Cluster) -> None:
     with main_thread_stopped(owner):
         wait_until(lambda: "to end might lose values" in owner.log(), "it says why it stays")
     assert contents(owner, ["key"]) == {"key": b"value"}
+
+
+def test_so_does_one_whose_keeper_restarts_meanwhile(watched: Cluster) -> None:
+    (owner,) = watched.owners
+    with main_thread_stopped(owner):
+        watched.keepers[0].restart()
+        wait_until(lambda: "has hung" in owner.log(), "the hang is noticed")
+        assert "to end might lose values" in owner.log()
+    assert contents(owner, ["key"]) == {"key": b"value"}
+
+
+def test_the_restart_after_a_hang_undoes_no_fence(watched: Cluster) -> None:
+    (owner,) = watched.owners
+    with main_thread_stopped(owner):
+        assert owner.exit_status() == 1
+    watched.tool("remove", owner.name)
+    owner.restart()
+    assert owner.exit_status() == 3
+    owner.restart()  # As an operator would.
+    wait_until(owner.is_ready, "it has joined again")
