@@ -92,13 +92,14 @@ We had turned down a sync before every answer. But a save needs none, and that i
 That misses a holder which is off, and revocations name no commit.
 
 **The cost.** Those writes wait for one more sync, which all of a host's share: never beyond their deadline or 500 ms, and not at all while a sync takes over 250 ms.
+No put may wait for the disk tier, so none waits if the record is on that volume.
 
 ## What is still open
 
 A backup elects if no owner that is heard has a record of anything later:
 
 - The records were emptied, by `--fresh` or with the host, or put back too. Or their owners have been off since the backup, and those that know better are out of reach.
-- The power failed, and all writes since the backup fell into its last second, and nobody who is heard had synced them. They were then saves, or the tool's `namespace clear`, or their owner's folder was slow or failing, or their deadline came first.
+- The power failed, and all writes since the backup fell into its last second, and nobody who is heard had synced them. They were then saves, or such puts, or the tool's `namespace clear`, or their owner's folder was slow or failing, or their deadline came first.
 
 In the first case [the two runs](roll-call.md#a-backup-whose-witnesses-are-all-gone) are alike in every disk and message. To count no owner without a record would only make each power cut of stateless hosts need a person,
 who could tell no better. The second could be closed, but only if saves waited too, and a hung system disk stopped its host's writes.

@@ -138,11 +138,11 @@ void Deposit::tend() {
     send_all_again();
   }
   flush();
-  tended_socket_ = has_keeper() ? socket_.get() : -1;
+  std::atomic_ref<int>{tended_socket_} = has_keeper() ? socket_.get() : -1;
 }
 
 bool Deposit::would_still_have_keeper() const {
-  pollfd wanted{.fd = tended_socket_, .events = POLLIN};
+  pollfd wanted{.fd = std::atomic_ref(tended_socket_), .events = POLLIN};
   return wanted.fd >= 0 && poll(&wanted, 1, 0) == 0;
 }
 

@@ -48,7 +48,7 @@ class Deposit {
 
   std::string path_;
   Fd socket_;
-  std::atomic<int> tended_socket_ = -1;
+  mutable int tended_socket_ = -1;  // Only through an atomic_ref, so that a deposit can move.
   bool is_keeper_leaving_ = false;
   Parcels parcels_;
   Receipt* receipt_ = nullptr;

@@ -28,7 +28,7 @@ void Acknowledgements::on_request(WorkerId worker, const protocol::WorkerRequest
   const auto note = [&](const auto& write) { deadlines_[{worker, write.id}] = write.deadline; };
   const Overloaded handle{
       [&](const protocol::Commit& commit) {
-        if (!commit.if_absent) {
+        if (holds_puts_ && !commit.if_absent) {
           note(commit);
         }
       },

@@ -16,8 +16,9 @@ class Acknowledgements {
   using Replies = std::vector<std::pair<WorkerId, protocol::WorkerReply>>;
 
   // `sync` gives the files all that the owner has seen.
-  Acknowledgements(const WitnessFiles& files, std::function<WitnessFiles::Ticket()> sync)
-      : files_(files), sync_(std::move(sync)) {}
+  Acknowledgements(const WitnessFiles& files, bool holds_puts,
+                   std::function<WitnessFiles::Ticket()> sync)
+      : files_(files), holds_puts_(holds_puts), sync_(std::move(sync)) {}
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request);
   void on_worker_gone(WorkerId worker);
@@ -40,6 +41,8 @@ class Acknowledgements {
   void cancel(Call call);
 
   const WitnessFiles& files_;
+  const bool
+      holds_puts_;  // Not if the files are on the disk tier's volume, for which no put waits.
   const std::function<WitnessFiles::Ticket()> sync_;
   std::map<Call, Time> deadlines_;  // Of such writes, until the core answers them.
   std::vector<Held> held_;

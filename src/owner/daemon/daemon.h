@@ -37,6 +37,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
     std::unique_ptr<FileDrive> drive;  // Null without a disk.
     std::unique_ptr<WitnessFiles> witness_files;
     Incarnation hung_predecessor{};
+    bool puts_await_record = true;
   };
 
   struct Ending {
@@ -173,7 +174,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   std::mutex mutex_;
   Owner core_;
-  Acknowledgements acknowledgements_{*parts_.witness_files,
+  Acknowledgements acknowledgements_{*parts_.witness_files, parts_.puts_await_record,
                                      [this] { return sync_witness_record(); }};
   uint64_t polls_ = 0;
   bool has_lent_ = false;  // Since the last poll.

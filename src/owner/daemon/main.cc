@@ -52,7 +52,8 @@ Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoint
   if (!drive) {
     return drive.error();
   }
-  auto witness_files = WitnessFiles::open(choose_witness_stems(options), options.fresh);
+  const std::vector<std::filesystem::path> stems = choose_witness_stems(options);
+  auto witness_files = WitnessFiles::open(stems, options.fresh);
   if (!witness_files) {
     return witness_files.error();
   }
@@ -70,7 +71,8 @@ Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoint
                        inherited_fleet(),
                        std::move(*drive),
                        std::move(*witness_files),
-                       notes.hung_predecessor};
+                       notes.hung_predecessor,
+                       !shares_volume_with_disk(options, stems.front())};
 }
 
 // A supervisor that is stopping an owner starts no heir.

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 namespace poolkv::owner {
 namespace {
@@ -49,6 +50,25 @@ std::vector<fs::path> choose_state_folders(const Options& options, const fs::pat
   return noted.empty() ? default_state_folders(socket.parent_path()) : std::vector{noted};
 }
 
+std::string device_of(const fs::path& path) {
+  std::error_code then_matches_none;
+  const std::string folder = fs::absolute(path, then_matches_none).lexically_normal() / "";
+  std::string found;
+  size_t longest = 0;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string skipped;
+    std::string device;
+    std::string point;
+    std::istringstream(line) >> skipped >> skipped >> device >> skipped >> point;
+    if (point.size() >= longest && folder.starts_with((fs::path(point) / "").string())) {
+      found = device;
+      longest = point.size();
+    }
+  }
+  return found;
+}
+
 // Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.
 bool is_told_to_be_fresh(const fs::path& socket) {
   const std::string order = socket.string() + ".fresh";
@@ -80,6 +100,10 @@ std::vector<fs::path> choose_witness_stems(const Options& options) {
     stem /= stem == socket.parent_path() ? short_name : long_name;
   }
   return stems;
+}
+
+bool shares_volume_with_disk(const Options& options, const fs::path& path) {
+  return !options.disk.empty() && device_of(options.disk) == device_of(path);
 }
 
 StartNotes read_start_notes(const Options& options) {

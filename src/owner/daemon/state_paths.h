@@ -11,6 +11,9 @@ namespace poolkv::owner {
 // given is noted beside the socket, so that a run by hand finds that of the unit.
 std::vector<std::filesystem::path> choose_witness_stems(const Options& options);
 
+// By their names alone, since either may hang.
+bool shares_volume_with_disk(const Options& options, const std::filesystem::path& path);
+
 // What files beside the socket tell just one start.
 struct StartNotes {
   bool is_fresh = false;  // SOCKET.fresh stands for --fresh where no flag can be given only once.

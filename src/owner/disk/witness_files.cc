@@ -74,10 +74,12 @@ Result<std::filesystem::path> first_fit(std::span<const std::filesystem::path> s
 // Any of its calls may hang.
 class WitnessFilePair {
  public:
-  WitnessRecord open(const std::filesystem::path& stem, bool is_fresh) {
+  // Empty if there may be a record that cannot be read.
+  std::optional<WitnessRecord> open(const std::filesystem::path& stem, bool is_fresh) {
     folder_ = stem.parent_path();
     const int flags = O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | (is_fresh ? O_TRUNC : 0);
     std::array<StoredWitnessRecord, 2> stored;
+    bool is_readable = true;
     for (size_t side = 0; side < files_.size(); ++side) {
       const std::string path = fmt::format("{}.witness{}", stem.string(), side);
       files_[side] = Fd(::open(path.c_str(), flags, 0600));
@@ -85,6 +87,8 @@ class WitnessFilePair {
         spdlog::warn(errno_error("cannot open " + path).message);
         files_[side] = Fd(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
       }
+      char first = 0;
+      is_readable &= files_[side] ? pread(files_[side].get(), &first, 1, 0) >= 0 : errno == ENOENT;
       stored[side] = read_stored(files_[side]);
     }
     if (stored.front().number > stored.back().number) {
@@ -92,7 +96,7 @@ class WitnessFilePair {
       std::swap(stored.front(), stored.back());
     }
     number_ = stored.back().number + 1;
-    return std::move(stored.back().record);
+    return is_readable ? std::optional(std::move(stored.back().record)) : std::nullopt;
   }
 
   // The files and their folder may be new, and the last run may have left its record unsynced.
@@ -213,7 +217,7 @@ class WitnessFiles::Writer {
     files_.sync_as_found();
   }
 
-  void publish(Result<> opened, WitnessRecord found) {
+  void publish(Result<> opened, std::optional<WitnessRecord> found) {
     const std::lock_guard lock(mutex_);
     opened_ = std::move(opened);
     found_ = std::move(found);

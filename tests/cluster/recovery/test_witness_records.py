@@ -164,6 +164,20 @@ def test_a_read_only_folder_gives_its_record_and_is_refused_if_it_has_none(
     assert_none_elects(fleet.nodes["a"])
 
 
+def test_a_record_that_cannot_be_read_is_not_taken_for_empty(
+    fleet: ChangingFleet, memory: Path
+) -> None:
+    outdate_a_backup(fleet)
+    crash(fleet.owners)
+    fleet.restore("a")
+    for file in list(memory.glob("*.witness?")):
+        file.unlink()
+        file.mkdir()  # Not even root can read that.
+    boot(fleet.owners)
+    fleet.start("a")
+    assert_none_elects(fleet.nodes["a"])
+
+
 def test_a_file_beside_the_socket_makes_one_start_fresh(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", owners=1)
     (owner,) = fleet.owners
