@@ -41,6 +41,7 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | `trickles` | Requests went at 64 bytes for each 200 ms, and came up to 3 s late. Late answers kept the source from counting as silent. We first blamed spoiled stripes (`6ebc615e`), but it failed again. | A link whose window stays under 1 KiB for two sweeps is replaced. With the fault made longer, no get failed in nine runs; before, some did in four of six. |
 | `test_a_bad_copy_is_reported_and_fetched_anew_within_the_call[restore]` | The system, in 5 runs of 43 under load. A worker reported two bad copies. The owner dropped the first, and the next read waited for it while holding the second, which then proved bad too. That was answered "no source", and ended the prefix. | The worker is told to ask again. |
 | `test_a_request_costs_what_a_real_owners_does[views]` | Starved synthetic owners put twice as many requests into a frame. | It has the cores to itself. |
+| The same, near its limit of 25% | The benchmark sent a fifth more frames than real owners. It commits blocks of 1 MiB in turn, while the test's small ones are committed together. | The test gives it `--small-blocks`. In one run it then sent 6 to 8% fewer. Its default is unchanged. |
 | `test_a_rolling_restart_under_the_main_job` | [Saves were shed without need](bugs-261-263-saves-shed-without-need.md). It also fails with under one core, which its load fills. | The system; and it has the cores to itself. |
 | Any scenario of `test_the_promises_hold`, with "Bad address" before it began | Threads start the scenarios while pytest sets and removes a variable for each test. Python starts a child with `vfork`, so its `exec` read the list of variables while that moved. A loop that does just this failed 144 times of 6,069. | The children get a copy of the environment: none of 13,348 failed. No other thread that starts processes outlives its test. |
 | `test_one_wrong_block_of_any_group_or_stage_would_be_noticed[llama4]` | It swaps the last block that each group saved, but batches are saved side by side, and any could be noted last. Some other swaps change the log-probabilities and no token. | The blocks are listed in the order of their tokens. |
