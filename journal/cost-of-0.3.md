@@ -24,5 +24,10 @@ The median p99 is within the old range, and the worst is 12% above it. That is o
 - A stop with a disk takes a round trip more, or 1.5 s if another holder is silent. Masters that stop together take 2 s more.
 - An owner that has seen a false history stops a group until it gets `--fresh`, even after a reboot. Each syncs a small file up to once a second.
 - Clients of 0.2 verify every view. The second CRC makes a checksum 17 to 25% slower, and a copy of 256 KiB up to 3%. A master's record has 72 bytes, and not 64.
+- A delete, a clear and a plain put wait up to 250 ms for the witness record's sync. A `save` does not.
+- With most listed owners dead, a restart of most masters needs `recover`. Masters keep 32 bytes for every leader.
+- The first stop in a full fleet without disks or keepers evicts a pool's worth of copies. A stop whose pins cannot fit takes its whole timeout.
+- Older clients' puts take 12 to 53% longer, since the owner adds the second CRC. Clients of 0.1 have no local hits.
+- A queued put of 32 MiB holds an event loop up for 7 to 11 ms ([K15](bug-K15-a-call-that-misses-its-cancellation.md)). An engine's worker hashes its libraries for about 8 s as it starts.
 - Engines' caches start cold, and some of their settings are refused.
 - Everything new on the wire and on masters' disks is format 12.
