@@ -150,8 +150,9 @@ bool Oracle::is_kept(Incarnation holder, const protocol::Value& value) const {
   const auto is_excused = [&](Incarnation run) {
     return was_removed({fleet(), run}) || may_lack({fleet(), run}, value);
   };
-  return !runs.empty() && fleet_.find(runs.back()) != nullptr &&
-         pool_at_(holder) == pool_of(holder) && std::ranges::none_of(runs, is_excused);
+  return !runs.empty() && !evicted_from_.contains({value.id, holder}) &&
+         fleet_.find(runs.back()) != nullptr && pool_at_(holder) == pool_of(holder) &&
+         std::ranges::none_of(runs, is_excused);
 }
 
 void Oracle::on_reclaimed(const master::Inherit& claim, Incarnation predecessor,

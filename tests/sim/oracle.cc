@@ -128,6 +128,9 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
              evict != nullptr && effect.record_changed) {
     world_.log(name_of(evict->key) + (effect.event ? " is vacated by " : " is handed back by ") +
                std::to_string(raw(evict->asker)));
+    if (!effect.event && !has_row_(evict->asker, evict->value)) {
+      evicted_from_.emplace(evict->value, *group.state.roster().predecessor_of(evict->asker));
+    }
     if (effect.event && without_disks_.contains(identity_of(evict->asker).name)) {
       vacated_.insert(record->value.id);
     }

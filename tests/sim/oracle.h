@@ -30,11 +30,14 @@ class Oracle {
 
   using PoolAt = std::function<protocol::PoolId(Incarnation)>;  // Zero unless it is still kept.
 
-  Oracle(World& world, size_t replicas, IsGone is_gone, PoolAt pool_at)
+  using HasRow = std::function<bool(Incarnation, WriteId)>;  // On the disk of that run's host.
+
+  Oracle(World& world, size_t replicas, IsGone is_gone, PoolAt pool_at, HasRow has_row)
       : world_(world),
         replicas_(replicas),
         is_gone_(std::move(is_gone)),
-        pool_at_(std::move(pool_at)) {}
+        pool_at_(std::move(pool_at)),
+        has_row_(std::move(has_row)) {}
 
   static void fill(Tag tag, MutableByteSpan bytes);
   // What rot does to a value's bytes. Done twice, it is undone.
@@ -168,6 +171,9 @@ class Oracle {
   size_t replicas_;
   IsGone is_gone_;
   PoolAt pool_at_;
+  HasRow has_row_;
+  // Victims that were on no disk, by the predecessors that they were handed back to.
+  std::set<std::pair<WriteId, Incarnation>> evicted_from_;
   std::map<GroupId, Group> groups_;
   std::map<Digest, Key> keys_;
   std::vector<Put> puts_{Put{}};  // By tag.

@@ -95,6 +95,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards abstain-while-opening abstain-while-unread know-older-saves)
   list(APPEND tests FleetSelector.AbstainsUntilItsDisk* FleetSelector.AbstainsUntilItsRecord*
                     DiskTier.AHoldersSave*)
+  list(APPEND safeguards give-up-drain-at-shutdown claim-twins-at-shutdown)
+  list(APPEND tests *.AnOrderedDrainEndsWith* *.HeirsWithDisksInDoubt*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -173,6 +173,37 @@ TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMak
   expect_latest_on_both_disks(32);
 }
 
+TEST_F(HardStopsWithKeepers, HeirsWithDisksInDoubtShutDownAndKeepTheDoubt) {
+  put_more(2 * kInAPool);
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).label().master_runs = {protocol::MasterRun{1}};
+    rig_.restart(host, {});
+  }
+  rig_.pass(3s);
+  stop_both();
+  ASSERT_TRUE(both_go(8s));
+  EXPECT_FALSE(rig_.drive(0).label().is_closed_cleanly);
+  expect_latest_on_both_disks(last_);
+}
+
+TEST_F(HardStopsWithKeepers, AnOrderedDrainEndsWithTheFleetAndNotWithAnAbsence) {
+  put_more(8);  // Nobody reads these back, so only its own disk lets it go.
+  write_nothing_more();
+  put_more(8);
+  rig_.give({protocol::Action::kDrainOwner,
+             rig_.master().status(rig_.now()).owners.at(0).member.identity.name});
+  send_away(1);
+  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+  rig_.restart(1, {});
+  rig_.pass(1s);
+  lose_masters(0);
+  lose_masters(1);
+  ASSERT_TRUE(goes(1));
+  rig_.pass(2s);  // Its last answer is no longer recent.
+  ASSERT_TRUE(goes(0, 5s, /*is_overdue=*/true));
+  expect_latest_on_both_disks(last_);
+}
+
 class HardStopsOnSmallDisks : public HardStops {
  protected:
   HardStopsOnSmallDisks() : HardStops(2, /*has_keepers=*/false, Rig::kPoolBytes / 2) {}

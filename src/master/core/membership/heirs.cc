@@ -55,9 +55,10 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   }
 }
 
-// Nobody waits for an owner that was to go for good.
+// Nobody waits for an owner that was to go for good, unless it has said that it returns.
 Roster::Pool pool_in_roster(const protocol::Member& member) {
-  if (member.pool->id == PoolId{} || member.leaving) {
+  if (member.pool->id == PoolId{} ||
+      (member.leaving && !member.pool->is_restarting && !member.pool->is_shutting_down)) {
     return Roster::Pool::kNotKept;
   }
   return member.pool->is_restarting || member.pool->is_shutting_down

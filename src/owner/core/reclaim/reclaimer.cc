@@ -162,7 +162,9 @@ void Reclaimer::claim(KeptCopy kept) {
 }
 
 void Reclaimer::take_some_rows() {
-  if (kept_disk_.verdict() == KeptDisk::Verdict::kPending) {
+  // A shutdown needs the rows of what the pool has, and cannot wait for an order.
+  const bool is_pending = kept_disk_.verdict() == KeptDisk::Verdict::kPending;
+  if (is_pending && !(fleet_.is_shutting_down() && enforced(Safeguard::kClaimTwinsAtShutdown))) {
     return;
   }
   if (rows_.empty() && checking_rows_ == 0 && listings_.due(context_.now)) {
@@ -184,7 +186,7 @@ void Reclaimer::take_some_rows() {
         copies_.holds(copy->row.value.id) || is_unchecked_in_pool(copy->row.value);
     if (drops && !(is_in_pool && enforced(Safeguard::kKeepRowsOfPool))) {
       disk_.end(*copy);
-    } else if (must_wait) {
+    } else if (must_wait || (is_pending && !copies_.is_saved_in_memory(copy->row.value.id))) {
       continue;
     } else if (copy->row.is_pinned && enforced(Safeguard::kCheckBeforeReclaim)) {
       check_row(*copy);

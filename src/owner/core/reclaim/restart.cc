@@ -16,13 +16,14 @@ bool Restart::announce() {
   if (is_announced()) {
     return true;
   }
-  if (fleet_.is_heir_to_be() && !fleet_.is_stopping()) {  // It has nothing to tell, or to resign.
+  if (fleet_.is_heir_to_be() &&
+      !fleet_.is_told_to_stop()) {  // It has nothing to tell, or to resign.
     stage_ = Stage::kResigned;
     until_ = context_.now;
     return true;
   }
   if (fleet_.find(context_.self) == nullptr || fleet_.kept_pool() == protocol::PoolId{} ||
-      !fleet_.is_pool_kept() || fleet_.is_stopping()) {
+      !fleet_.is_pool_kept() || fleet_.is_told_to_stop()) {
     return false;
   }
   stage_ = Stage::kAnnounced;

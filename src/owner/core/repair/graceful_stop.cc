@@ -38,11 +38,18 @@ void GracefulStop::tell_everyone() {
   if (!tellings_.due(context_.now)) {
     return;
   }
-  for (const Incarnation owner : fleet_.live_owners()) {
-    if (owner != context_.self) {
+  for (const protocol::Member& member : fleet_.members()) {  // One that drains waits for it too.
+    if (const Incarnation owner = member.incarnation;
+        owner != context_.self && fleet_.is_present(owner) && !*member.identity.is_cache_only) {
       ask(owner, {});
     }
   }
+}
+
+bool GracefulStop::do_all_others_stop() const {
+  return std::ranges::all_of(fleet_.live_owners(), [&](Incarnation owner) {
+    return owner == context_.self || stopping_.contains(owner);
+  });
 }
 
 bool GracefulStop::can_nobody_take() const {
