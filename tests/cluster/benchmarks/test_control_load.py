@@ -105,8 +105,11 @@ def test_a_request_costs_what_a_real_owners_does(
 
     # Its chains are drawn at random, and the means of a shorter run stray by a tenth.
     load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 20]
-    load += ["--plain-keys", "--small-blocks"] + ["--through-pool", 1] * takes_views
+    load += ["--plain-keys"] + ["--through-pool", 1] * takes_views
     synthetic = control(tmp_path, *load)["step_1"]["per_request"]
+    # These real owners' blocks are small, so one frame commits several.
+    with_small_blocks = control(tmp_path, *load, "--small-blocks")["step_1"]["per_request"]
+    synthetic["call_frames"] = with_small_blocks["call_frames"]
     kinds = ["probe", "read", "put", "eviction", "call_frames"]
     real = {kind: sent[kind] / REQUESTS for kind in kinds}
     if not takes_views:  # How many values are hot, and so need grants, depends on the pace.

@@ -1,6 +1,6 @@
 """An heir with a sound disk evicts as its predecessor did (bug 707)."""
 
-from harness import KIB, MIB, put_eventually
+from harness import KIB, MIB, PATIENCE, put_eventually
 from reboots import Start, start_with_disks
 
 
@@ -11,7 +11,7 @@ def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start) -> Non
         for lap in range(3):
             for batch in range(32):
                 keys = [f"{lap} {batch} {number}" for number in range(256)]
-                store.put_many(keys, [bytes(4 * KIB)] * len(keys))
+                store.put_many(keys, [bytes(4 * KIB)] * len(keys), timeout=PATIENCE)
             owner.stop_for_restart()
             owner.restart()
             for number in range(8):

@@ -7,8 +7,10 @@ from functools import partial
 
 import pytest
 
-from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until, worker
+from harness import BIN, KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until, worker
 from hosts import masters_at
+from known_bugs import known_bug, promise
+from released import RELEASE_0_2
 
 POOL_MIB = 64
 BLOCK = 256 * KIB
@@ -153,11 +155,14 @@ COPIES_BESIDE_VIEWS = """
 """
 
 
-@pytest.mark.parametrize("values", [30, 1])
+@pytest.mark.parametrize(
+    ("values", "programs"),
+    [(30, BIN), (1, BIN), pytest.param(1, RELEASE_0_2 / "bin", marks=known_bug(130))],
+)
 def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
-    start_cluster, values
+    start_cluster, values, programs
 ):
-    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=96)
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=96, programs=programs)
     store = cluster.connect(0)
     viewed, copied, half = (
         [f"{name} {number}" for number in range(count)]
@@ -173,7 +178,8 @@ def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
     with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket, str(values)) as copier:
         assert copier.stdout.readline() == "it copies\n"
         wait_until(lambda: not any(store.delete_many(copied, timeout=PATIENCE)), "they are deleted")
-        assert not any("is full" in error for error in errors_of_pinning(half))
+        with promise():
+            assert not any("is full" in error for error in errors_of_pinning(half))
         assert copier.poll() is None
 
 
