@@ -6,8 +6,6 @@
 
 **The cause.** That was treated as a cancellation, and dropped the spare buffers.
 
-**The fix.** It first delivers a read that has ended, however long that copy takes.
-
-**What stays.** An unawaited read that is still under way gives nothing, since to learn how far it has come would hold the loop up until its thread has ended.
+**Open.** To deliver first was built, and [taken back](bug-802-an-interrupt-fills-reused-buffers.md), since an `interrupt()` may come after the reuse. A second tester found the same miss after `close()` and after a caught cancellation (801).
 
 **The test.** `test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then`

@@ -159,13 +159,8 @@ nb::object result_of(const PyPending& pending) {
   return pending.call->result();
 }
 
-void abandon(const PyPending& pending) {
-  nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket, *pending.call);
-}
-
 void interrupt(const PyPending& pending) {
-  deliver(pending);
-  abandon(pending);
+  nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket, *pending.call);
 }
 
 }  // namespace
@@ -203,7 +198,6 @@ it is done.)")
       .def("result", &result_of, "Returns or raises what the blocking call would have.")
       .def("interrupt", &interrupt,
            "Makes the call end soon, as if its time had run out. Its buffers are yours at once.")
-      .def("_abandon", &abandon)
       .def("_is_settled", [](const PyPending& self) { return self.call->is_settled(); })
       .def("_on_awaited", [](const PyPending& self) { self.call->on_awaited(); })
       .def("__await__",

@@ -104,7 +104,7 @@ def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
 
 
 def abandon(pending: Pending[Any]) -> None:
-    pending._abandon()
+    pending.interrupt()
     if not pending._is_settled():
         # So that the views or slots that it still brings are released. Where there is no loop to
         # do that, the next drain does.

@@ -63,3 +63,9 @@ def test_a_patch_or_a_plugin_changes_it_and_the_place_of_the_install_does_not(tm
 def test_code_that_is_replaced_after_its_import_passes_for_no_other(tmp_path):
     replaces_itself = {"engine/__init__.py": "import time; time.sleep(0.1); open(__file__, 'w')"}
     assert digest_of(tmp_path / "old", _ENGINE | replaces_itself) != digest_of(tmp_path, _ENGINE)
+
+
+def test_a_loaded_library_that_no_distribution_lists_is_covered(tmp_path):
+    files = _ENGINE | {"engine/__init__.py": "import edited"}
+    first, second = ({"edited.py": f"def f():\n    import torch\nscale = {n}"} for n in (1, 2))
+    assert digest_of(tmp_path / "a", files | first) != digest_of(tmp_path / "b", files | second)

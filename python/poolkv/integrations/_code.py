@@ -36,6 +36,7 @@ _HARMLESS_LIBRARIES = (
         "safetensors",
     ),  # Bring weights.
     *("lmcache", "mooncake", "nixl", "poolkv", "ray"),  # Move pages, or processes.
+    "transformers_modules",  # A cache of all models' remote code. `digest_files` covers this one's.
     *("__main__", "datasets", "depyf", "sympy"),  # For tools, and for shapes.
 )
 _HASHING_THREADS = 4
@@ -62,7 +63,11 @@ def digest_code(engine: str, *plugin_groups: str) -> dict[str, str]:
     packages = {engine, *(each.partition(".")[0] for each in plugins if each in sys.modules)}
     packages.discard("poolkv")
     imported = {each for package in packages for each in imports_of(package)}
-    libraries = {*filter(_may_compute_pages, (imported & _installed_packages()) - packages)}
+    libraries = {
+        *filter(
+            _may_compute_pages, (imported & _installed_packages().union([*sys.modules])) - packages
+        )
+    }
     named_packages.update([engine, *libraries & imports_of(engine)])
     return {name: _digest_package(name, name in libraries) for name in packages | libraries}
 
@@ -139,9 +144,12 @@ def _digest_package(name: str, is_library: bool) -> str:
 
 @cache
 def _installed_packages() -> frozenset[str]:
-    """Not a script beside the launcher, nor Transformers' cache of remote code."""
+    """Not a script that merely lies beside the launcher."""
     files = (each for folder in sys.path for each in _installed_in(folder))
-    listed = (each.read_text("top_level.txt") or "" for each in distributions())
+    listed = (
+        each.read_text("top_level.txt") or str(each.name).lower().replace("-", "_")
+        for each in distributions()
+    )
     return frozenset({each.partition("/")[0].partition(".")[0] for each in files}).union(
         *map(str.split, listed)
     )

@@ -73,6 +73,18 @@ async def through_an_attribute(make):
     await task
 
 
+async def in_a_bare_task(make):
+    task = asyncio.Task(never_getting_to(make()))
+    asyncio.get_running_loop().call_later(0.01, task.cancel)
+    await task
+
+
+async def in_a_huge_list(make):
+    task = asyncio.create_task(never_getting_to(make() * 10_000))
+    asyncio.get_running_loop().call_later(0.01, task.cancel)
+    await task
+
+
 async def through_a_queue(make):
     async def consumer(jobs):
         await never_getting_to(await jobs.get())
@@ -114,7 +126,7 @@ END_THEM = [
     handed_on_later,
     beside_an_onlooker,
 ]
-LEAVE_THEM_UNAWAITED = [through_an_attribute, through_a_queue]
+LEAVE_THEM_UNAWAITED = [through_an_attribute, through_a_queue, in_a_bare_task, in_a_huge_list]
 LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout]
 
 
@@ -253,7 +265,14 @@ async def by_polling(queue, pending):
 
 
 @pytest.mark.parametrize(
-    "take", [by_awaiting, by_its_result, by_seeing_it_done, by_interrupting, by_polling]
+    "take",
+    [
+        by_awaiting,
+        by_its_result,
+        by_seeing_it_done,
+        pytest.param(by_interrupting, marks=known_bug(762)),
+        by_polling,
+    ],
 )
 @pytest.mark.parametrize("method", ["get_many_into", "restore_into"])
 def test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then(store, chain, method, take):
@@ -268,7 +287,8 @@ def test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then(store, c
 
     with store.queue() as queue:
         pending = asyncio.run(restore(queue))
-    assert memory == b"st..two.fir....."
+    with promise():
+        assert memory == b"st..two.fir....."
     memory[:] = bytes(16)
     assert pending.result()[:2] == [5, 3]
     assert memory == bytes(16)
@@ -287,7 +307,9 @@ def test_a_read_that_is_taken_late_still_refuses_overlapping_buffers(store, chai
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
-@pytest.mark.parametrize("drop", [lambda call: call.close(), lambda call: call.queue.close()])
+@pytest.mark.parametrize(
+    "drop", [poolkv.Pending.interrupt, lambda call: call.close(), lambda call: call.queue.close()]
+)
 def test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought(store, key, drop, is_drained):
     store.put(key, b"value", timeout=PATIENCE)
     buffer = bytearray(b"given")

@@ -6,6 +6,7 @@ stalled goes on with them later: it would store another request's pages, or writ
 
 from __future__ import annotations
 
+import math
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -71,7 +72,7 @@ class Transfers:
             for table, entries in hidden:
                 table.update(entries)
 
-    def wait(self, patience: float) -> bool:
+    def wait(self, patience: float = math.inf) -> bool:
         """False if the server may still copy some pages."""
         deadline = time.monotonic() + min(patience, self._adapter._mq_timeout)
         while any(map(self._is_under_way, self._futures())):
