@@ -1,5 +1,7 @@
 # Bug 682: a copy that was made during the last run passed for the disk
 
+**Still open** in the cases at the end.
+
 **Found by** a tester of the fix of bug 531. Both owners started on snapshots of their disks, and a pin that was put
 after those were taken was lost, though the real disks had it.
 

@@ -1,5 +1,7 @@
 # Bug 683: an owner with a bad disk stayed if it had missed another's closing
 
+**Still open** in the cases at the end.
+
 **Found by** a tester of the second fix of bug 352, which caused it. The owner was paused while the other holder
 stopped, or restarted afterwards. Its own stop then did not end. Nothing was lost.
 

@@ -2,15 +2,22 @@
 
 import os
 import signal
+from itertools import product
 
 import pytest
 
 from harness import put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("masters_go", [False, True])
-@pytest.mark.parametrize("order", ["last", "third"])
+@pytest.mark.parametrize(
+    ("masters_go", "order"),
+    [
+        *product([False, True], ["last", "third"]),
+        pytest.param(True, "restarted", marks=known_bug(684)),
+    ],
+)
 def test_a_host_with_a_bad_disk_powers_off(
     start_cluster: Start, masters_go: bool, order: str
 ) -> None:
@@ -26,10 +33,15 @@ def test_a_host_with_a_bad_disk_powers_off(
     for host in range(2):
         shut_down([fleet.owners[host]])
         shut_down([fleet.masters[host]] if masters_go else [])
-    shut_down(fleet.owners[2:4] if order == "last" else [])
+    shut_down(fleet.owners[2:4] if order != "third" else [])
+    if order == "restarted":
+        bad.crash()
+        boot([bad])
+        wait_until(lambda: bad.log().count("running without the disk") == 2, "it runs")
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        with promise():
+            wait_until(lambda: not bad.is_running(), "it has gone", 25)
     finally:
         bad.kill()
     shut_down(fleet.owners[2:4] if order == "third" else [])

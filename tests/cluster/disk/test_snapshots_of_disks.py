@@ -6,10 +6,19 @@ import time
 import pytest
 
 from harness import metric, put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("run", ["earlier", "last", "crashed"])
+@pytest.mark.parametrize(
+    "run",
+    [
+        "earlier",
+        "last",
+        "crashed",
+        pytest.param("just crashed", marks=known_bug(682, by_a_race=True)),
+    ],
+)
 def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -> None:
     fleet = start_with_disks(start_cluster, "16MiB")
     for owner in fleet.owners:
@@ -21,8 +30,9 @@ def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -
         fleet.tool("wait")
     with fleet.owners[0].connect() as store:
         put_eventually(store, "later", b"saved", pin=True)
-    if run == "crashed":
-        time.sleep(3)  # The pin is written and synced.
+    if run.endswith("crashed"):
+        wait_until(lambda: all(metric(one, "disk_copies") for one in fleet.owners), "it is written")
+        time.sleep(3 if run == "crashed" else 0)  # For the sync, and the root's mark of it.
         cut_power(fleet, fleet.owners)
         for keeper in fleet.keepers:
             keeper.restart()
@@ -41,7 +51,8 @@ def test_a_snapshot_does_not_pass_for_the_disk(start_cluster: Start, run: str) -
         shutil.move(f"{owner.disk}.real", owner.disk)
     boot(fleet.owners)
     fleet.tool("wait")
-    assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}
+    with promise():
+        assert contents(fleet.owners[1], ["later"]) == {"later": b"saved"}
 
 
 def test_a_closed_disk_with_a_damaged_header_is_taken_for_no_snapshot(start_cluster: Start) -> None:
