@@ -12,3 +12,11 @@
 **Tests.** `test_hung_daemons.py` for 770 and 773, and `test_an_order_that_release_0_2_has_ignored_is_void`. The case of 772 needs syncs that take between 125 and 250 ms, which busy cores do not keep to, so it was only run by hand.
 
 **Cost.** A folder that begins to hang holds writes up for half a second, once. The four syncs of a first or fresh start count as one, so writes in that moment may not wait.
+
+## Still open: 803 and 804
+
+A tester of these fixes found both. No fix was tried.
+
+- **803.** A clean stop after `SOCKET.fresh` was made changes the folder, so the order is taken for an old one. To heed it then would bring 771 back. The test is `test_the_next_start_is_fresh`.
+- **804.** A start removes `SOCKET.hung` at once, so a second restart undoes the fence after all. To remove it at the registration would make a run that crashes just then give up a good pool,
+  unless the note names that run too. The test is `test_it_does_not_fence_its_replacement`.

@@ -50,10 +50,10 @@ def test_healthz_fails_while_the_main_thread_hangs(start_cluster):
 
 @pytest.fixture
 def watched(start_cluster: Start) -> Cluster:
-    flags = ("--shards", 2, "--owner-flags=--hang-timeout 3s")
+    flags = ("--shards", 2, "--owner-flags=--hang-timeout 8s")
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16, flags=flags)
     (master,), (owner,) = cluster.masters, cluster.owners
-    master.restart([*master.argv, "--hang-timeout", "3s"])
+    master.restart([*master.argv, "--hang-timeout", "8s"])
     owner.restart()
     with owner.connect() as store:
         put_eventually(store, "key", b"value")
@@ -74,7 +74,7 @@ def test_a_daemon_that_hangs_ends_for_its_supervisor_to_restart_it(
 
 def test_a_pause_is_no_hang(watched: Cluster) -> None:
     with watched.masters[0].paused(), watched.owners[0].paused():
-        time.sleep(6)
+        time.sleep(12)
     assert contents(watched.owners[0], ["key"]) == {"key": b"value"}
     assert watched.masters[0].is_running()
 

@@ -72,6 +72,7 @@ def fleet(memory: Path, hosts: Hosts) -> ChangingFleet:
     return fleet
 
 
+@pytest.mark.hogs_cores  # No call waits for a writer that is starved.
 @pytest.mark.parametrize("call", ["put", "delete", "clear"])
 def test_a_power_cut_takes_no_acknowledged_write_from_the_record(
     fleet: ChangingFleet, memory: Path, call: str
@@ -202,3 +203,18 @@ def test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records(host
         boot_and_connect(fleet)  # With --fresh.
         with promise():
             fleet.assert_no_wrong_answer("saved")
+
+
+@known_bug(18, by_a_race=True)
+def test_a_power_cut_takes_no_save_from_the_record(fleet: ChangingFleet, memory: Path) -> None:
+    fleet.put("old")
+    fleet.back_up("a")
+    fleet.writer.put("saved", b"waits for no sync", if_absent=True, timeout=PATIENCE)
+    crash(fleet.owners)
+    take_back_unsynced(memory)
+    fleet.restore("a")
+
+    boot(fleet.owners)
+    fleet.start("a")
+    with promise():
+        assert_none_elects(fleet.nodes["a"])
