@@ -11,4 +11,4 @@ If a quota protects it, it has room in memory.
 
 **The tests.** `test_large_values_evict_nothing_within_a_quota` and `DiskTierWithAQuota.LargeValuesEvictNoneWithinItThatLieInTheirWay`.
 
-**The cost.** Among such islands, large values stay off the disk. A pin must be written, so as a last resort it still takes any stretch.
+**The cost.** Among such islands, large values stay off the disk. A pin must be written, so as a last resort it still takes any stretch. That stays open: to move the rows in its way has not been tried.

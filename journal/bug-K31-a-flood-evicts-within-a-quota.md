@@ -18,5 +18,5 @@ Those also stand ahead of the flood in the line for room.
 **The second fix.** [Bug 692](bug-692-open-slots-stop-evictions.md) took values without a quota out of this rule, so a flood's open slots could evict them all. They now stay once a third of the pool is undecided
 and beyond its quota. Only the flood waits: others evict what they need at once. No smaller share is possible, since a client may open that many slots before it commits one, and their room must come from somebody.
 
-**The limits.** Up to an eighth of a pool may be undecided before this rule holds, or a pool that is full of protected values would refuse all others. Until
+**Still open** (`test_a_few_open_slots_evict_nothing_within_a_quota`). Up to an eighth of a pool may be undecided before this rule holds, or a pool that is full of protected values would refuse all others. Until
 `poolkv upgrade finish`, other holders do not learn the namespace, and treat the put as a repair.

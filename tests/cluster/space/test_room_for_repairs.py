@@ -109,12 +109,13 @@ def await_last_move(hosts: Hosts) -> None:
 
 def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts: Hosts) -> None:
     hosts.found(MASTERS, "--shards", 6)
-    owners = start_owners(hosts, range(3), "--drain-timeout", "10s")
+    owners = start_owners(hosts, range(3), "--drain-timeout", "20s")
     fill(hosts, owners, 0.7, pin=True)
     store = hosts.connect(owners[1])
     os.kill(owners[0].pid, signal.SIGTERM)
     await_last_move(hosts)
     store.put("while it stops", payload(0, 4 * MIB))
+    assert owners[0].is_running()
     assert owners[0].exit_status() == 0
     time.sleep(5)  # Repairs have begun.
     store.put("while it is away", payload(1, 4 * MIB))

@@ -58,6 +58,10 @@ TEST_F(DeparturesTest, AStopLeavesNoCopyBehindThoughItMustEvict) {
   rig_.owner(2).leave();
   ASSERT_TRUE(goes(2, 5s));
   EXPECT_EQ(fill_of(2).saved, 0);
+  EXPECT_GT(fill_of(0).saved, 80) << "it evicts little more than it must";
+  rig_.restart(2);
+  rig_.pass(5s);
+  EXPECT_TRUE(rig_.owner(2).is_ready(rig_.now()));
 }
 
 TEST_F(DeparturesTest, AStopMovesAllPinsThatFit) {
