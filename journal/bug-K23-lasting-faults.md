@@ -1,6 +1,6 @@
 # Bug K23: four lasting faults that nothing got round
 
-**Found by** a reader of the journal, which admitted each. All four are fixed, but for [one case](#an-owner-that-reaches-only-a-minority) of the first.
+**Found by** a reader of the journal, which admitted each. All four are fixed, but for [one case](#an-owner-that-reaches-only-a-minority) of the first, and for owners in the last.
 
 **A few owners cannot reach a leader.** It kept its shards unless a quarter of the owners would gain, so one owner of six went unserved for as long as its link was down. A leader now also hands over if for 25 s it reaches fewer
 owners than a quorum of its voters does, and gets nothing back meanwhile. We compare with a quorum and not with the best, or one bad host could heap a large fleet's load on one master. A master that is short of cores is exempt,
@@ -17,12 +17,9 @@ and would miss an owner that comes back on an old disk. `LongHistoryTest` has 8,
 
 **Nothing restarted a daemon that hung.** systemd's watchdog and a liveness probe cannot tell a hang from a pause, which they would turn into [a roll call](bug-543-a-needed-master-goes-in-a-pause.md), and
 [a stranger can fail a probe](bug-48-strangers-fail-probes.md). A thread in the daemon can tell, since it counts only its own turns. After `--hang-timeout`, a minute, without a turn of the main thread it ends the process with status 1,
-which the units and the kubelet answer with a restart. One cause may hang all owners, and then pass. So an owner ends only if it is `--cache-only`, or a keeper that the masters know of has its pool and it is not being stopped.
-Any other stays and says so, while its values are repaired. Only the main thread is watched, and a process that is stopped as a whole is left alone. The cost is a thread, and a roll call if most masters hang for a minute.
+which the units and the kubelet answer with a restart. Only masters have it. For owners it [lost values in three ways](bugs-770-773-flaws-of-the-watchdog-and-the-records.md), so we took it out, and that case is **open**.
+Only the main thread is watched, and a process that is stopped as a whole is left alone. The cost is a thread, and a roll call if most masters hang for a minute.
 The tests are in `test_hung_daemons.py`. They replace one that only looked for `WatchdogSec` and `livenessProbe`.
-
-**A check that was lost.** 5,000 seeds no longer catch the switch `store-with-lease`, so it has left the simulator's list. The guess is that a leader now gives way before
-a cut-off owner's copies can leak. It needs a unit test.
 
 ## An owner that reaches only a minority
 

@@ -9,14 +9,13 @@
 | 772 | With syncs of 200 ms, a delete was acknowledged unsynced. | It may need two, but waited only 250 ms. | It waits twice as long. A start that finds a record makes one sync and not four. |
 | 773 | An owner was removed or replaced while it hung. Its restart joined again, and fenced the replacement. | Any start takes its name, but nobody had asked for this one. | The watchdog leaves its incarnation in `SOCKET.hung`. If that is fenced, the next run exits with 3. |
 
-**Tests.** `test_hung_daemons.py` for 770 and 773, and `test_an_order_that_release_0_2_has_ignored_is_void`. The case of 772 needs syncs that take between 125 and 250 ms, which busy cores do not keep to, so it was only run by hand.
+**Tests.** `test_an_order_that_release_0_2_has_ignored_is_void`. The case of 772 needs syncs that take between 125 and 250 ms, which busy cores do not keep to, so it was only run by hand.
 
 **Cost.** A folder that begins to hang holds writes up for half a second, once. The four syncs of a first or fresh start count as one, so writes in that moment may not wait.
 
-## Still open: 803 and 804
+## Bugs 803 and 804
 
-A tester of these fixes found both. No fix was tried.
+A tester of these fixes found both.
 
-- **803.** A clean stop after `SOCKET.fresh` was made changes the folder, so the order is taken for an old one. To heed it then would bring 771 back. The test is `test_the_next_start_is_fresh`.
-- **804.** A start removes `SOCKET.hung` at once, so a second restart undoes the fence after all. To remove it at the registration would make a run that crashes just then give up a good pool,
-  unless the note names that run too. The test is `test_it_does_not_fence_its_replacement`.
+- **803.** A clean stop after `SOCKET.fresh` was made changes the folder, so the order was taken for an old one. The stop now touches the order afterwards, which 0.2's does not. The test is `test_the_next_start_is_fresh`.
+- **804.** A start removed `SOCKET.hung` at once, so a second restart undid the fence after all. That was the third loss from a cure for a stall. So **owners no longer have a watchdog**, and the fixes of 770 and 773 have gone with it.

@@ -138,12 +138,6 @@ void Deposit::tend() {
     send_all_again();
   }
   flush();
-  std::atomic_ref<int>{tended_socket_} = has_keeper() ? socket_.get() : -1;
-}
-
-bool Deposit::would_still_have_keeper() const {
-  pollfd wanted{.fd = std::atomic_ref(tended_socket_), .events = POLLIN};
-  return wanted.fd >= 0 && poll(&wanted, 1, 0) == 0;
 }
 
 void Deposit::send_all_again() {

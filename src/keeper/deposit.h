@@ -33,7 +33,6 @@ class Deposit {
   // Notices that the keeper has gone, looks for another, and sends what could not be sent.
   void tend();
   bool has_keeper() const { return socket_ && !is_keeper_leaving_; }
-  bool would_still_have_keeper() const;  // After `tend`. For any thread.
   const std::string& path() const { return path_; }
 
  private:
@@ -48,7 +47,6 @@ class Deposit {
 
   std::string path_;
   Fd socket_;
-  mutable int tended_socket_ = -1;  // Only through an atomic_ref, so that a deposit can move.
   bool is_keeper_leaving_ = false;
   Parcels parcels_;
   Receipt* receipt_ = nullptr;

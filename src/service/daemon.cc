@@ -123,8 +123,6 @@ void add_daemon_flags(Flags& flags, DaemonOptions& options) {
   flags.add("--insecure", options.insecure, "listen beyond loopback without credentials");
   flags.add("--plain-http", options.plain_http, "serve --http without TLS even beyond loopback");
   flags.add("--spin", options.spin, "how long a small read's threads poll before they sleep");
-  flags.add("--hang-timeout", options.hang_timeout,
-            "end once the main thread has hung for so long, if that loses nothing; 0 for never");
   flags.add("--log-level", options.log_level, "debug, info, warning, error or off");
 }
 

@@ -29,7 +29,6 @@ struct DaemonOptions {
   // 488 instead of about 830. Off, since it costs an owner up to five cores. Turn it on where cores
   // are spare and single small gets matter. See journal/wake-ups.md.
   Duration spin{};
-  Duration hang_timeout = 1min;
   std::string log_level = "info";
 };
 

@@ -12,37 +12,30 @@ namespace {
 
 constexpr Duration kBetweenWatchdogsLooks = 1s;
 
-void watch_turns(const std::stop_token& stop, Duration timeout, const Watchdog::Signs& signs) {
+void watch_turns(const std::stop_token& stop, Duration timeout,
+                 const std::function<Time()>& last_turn) {
   pthread_setname_np(pthread_self(), "watchdog");
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any sleeper;
-  Time last_turn;
+  Time seen;
   Duration hung{};
   while (!sleeper.wait_for(lock, stop, kBetweenWatchdogsLooks,
                            [&] { return stop.stop_requested(); })) {
-    const Time turn = signs.last_turn();
-    const bool was_overdue = hung > timeout;
-    hung = std::exchange(last_turn, turn) == turn ? hung + kBetweenWatchdogsLooks : 0s;
-    if (hung > timeout && signs.may_end()) {
+    const Time turn = last_turn();
+    hung = std::exchange(seen, turn) == turn ? hung + kBetweenWatchdogsLooks : 0s;
+    if (hung > timeout) {
       spdlog::error("ending, since the main thread has hung for {}", format_duration(timeout));
-      signs.before_end();
       exit_at_once(kExitFailure);
-    }
-    if (hung > timeout && !was_overdue) {
-      spdlog::error(
-          "the main thread has hung for {}, but to end might lose values. Kill this process once "
-          "`poolkv status` shows that others have them",
-          format_duration(timeout));
     }
   }
 }
 
 }  // namespace
 
-Watchdog::Watchdog(Duration timeout, Signs signs) {
+Watchdog::Watchdog(Duration timeout, std::function<Time()> last_turn) {
   if (timeout > 0s) {
-    thread_ = std::jthread(watch_turns, timeout, std::move(signs));
+    thread_ = std::jthread(watch_turns, timeout, std::move(last_turn));
   }
 }
 

@@ -12,15 +12,8 @@ namespace poolkv::service {
 // set it off, since a busy thread still turns. See journal/bug-K23-lasting-faults.md.
 class Watchdog {
  public:
-  // None may wait for a lock of the main thread's.
-  struct Signs {
-    std::function<Time()> last_turn;
-    std::function<bool()> may_end = [] { return true; };  // That would lose nothing.
-    std::function<void()> before_end = [] {};
-  };
-
-  // With a timeout of zero it does nothing.
-  Watchdog(Duration timeout, Signs signs);
+  // `last_turn` must wait for no lock of the main thread's. With a timeout of zero it does nothing.
+  Watchdog(Duration timeout, std::function<Time()> last_turn);
 
  private:
   std::jthread thread_;

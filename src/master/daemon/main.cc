@@ -54,7 +54,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
   HealthReporter vitals;
   const service::Vitals shown = vitals.for_monitor(page.routes());
   const service::Monitor monitor(endpoints, shown);
-  const service::Watchdog watchdog(options.daemon.hang_timeout, {shown.last_turn});
+  const service::Watchdog watchdog(options.hang_timeout, shown.last_turn);
   OrderReader orders(options, loop, server);
   Summoner summoner(endpoints.credentials);
   std::optional<Time> exit_by;

@@ -20,6 +20,8 @@ void add_flags(service::Flags& flags, Options& options) {
            "with this many owners the masters share the lead of the shards; with fewer, one "
            "leads them all, which is faster but less steady. Give every master the same")
       .or_from("POOLKV_SPREAD_FROM");
+  flags.add("--hang-timeout", options.hang_timeout,
+            "end once the main thread has hung for so long; 0 for never");
   flags.add("--stay-while-needed", options.stay_while_needed,
             "put a stop off while the fleet would stop with it, unless all masters are stopping");
   flags.add_size("--log-size", options.log_bytes,

@@ -18,6 +18,7 @@ struct Options {
   // stop should not wait. Turn it on where a controller stops masters, as the chart does. See
   // journal/bug-434-a-rollout-takes-the-quorum.md.
   bool stay_while_needed = false;
+  Duration hang_timeout = 1min;
 
   // Founds a fleet, which nothing else does; there is no gain to measure. Off, since masters that
   // had lost their disks would found an empty fleet unasked. Give it once to each founder, before

@@ -51,8 +51,6 @@ class Host {
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
   // Before the core first uses anything of that format. Older programs are of no use any more.
   virtual void on_format_raised(Format /*format*/) {}
-  // The run whose hang has caused this one, if any. Nobody meant this one to undo its fence.
-  virtual Incarnation hung_predecessor() const { return {}; }
   // A successor has registered, or an operator has removed this owner. The process should end.
   virtual void on_fenced() = 0;
   // Another fleet has taken the place of this one. The core serves nothing any more, and the

@@ -494,7 +494,6 @@ void Daemon::on_disk_dropped(std::string_view reason) {
 }
 
 void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
-  latest_incarnation_ = incarnation;
   ending_.joined = core_.fleet_selector().fleet();
   transport_->set_identity({fleet_id(settings), incarnation});
   loop_.post([this, incarnation, settings] {

@@ -36,7 +36,6 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
     protocol::CheckInReply inherited_fleet;
     std::unique_ptr<FileDrive> drive;  // Null without a disk.
     std::unique_ptr<WitnessFiles> witness_files;
-    Incarnation hung_predecessor{};
     bool puts_await_record = true;
   };
 
@@ -53,10 +52,6 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
 
   // For any thread.
   Time last_turn() const { return last_periodic_tasks_; }
-  bool would_have_heir() const {
-    return is_keeper_known_ && !is_draining_ && parts_.kept->is_still_kept();
-  }
-  Incarnation latest_incarnation() const { return latest_incarnation_; }
   bool is_ready();
   void collect(service::Metrics& metrics);
 
@@ -106,7 +101,6 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   void on_disk_dropped(std::string_view reason) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_format_raised(Format format) override;
-  Incarnation hung_predecessor() const override { return parts_.hung_predecessor; }
   void on_fenced() override;
   void on_fleet_replaced(const protocol::CheckInReply& successor) override;
 
@@ -153,9 +147,7 @@ class Daemon final : Host, DriveHost, net::LinkEvents, GatewayEvents, transfer::
   bool has_had_stop_signal_ = false;
   std::atomic<bool> is_pool_kept_ = false;
   std::atomic<bool> is_keeper_known_ = false;  // To the masters.
-  std::atomic<Incarnation> latest_incarnation_ = parts_.hung_predecessor;
-  std::atomic<bool> is_draining_ = false;
-  Time pool_was_kept_ = started_;  // Its keeper may be starting too.
+  Time pool_was_kept_ = started_;              // Its keeper may be starting too.
   Ticker complaints_{kComplaintInterval};
   std::atomic<Time> last_periodic_tasks_ = started_;
   Time last_read_;

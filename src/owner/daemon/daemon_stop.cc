@@ -88,7 +88,6 @@ void Daemon::exit_and_keep_pool() {
 
 void Daemon::begin_drain() {
   restart_from_.reset();
-  is_draining_ = true;
   leave_by_ = Clock::now() + drain_timeout_;
   bool is_shutting_down = false;
   tell([&](Time) {

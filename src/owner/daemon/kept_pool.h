@@ -29,8 +29,6 @@ class KeptPool {
   // Keeps in touch with the keeper. Gives the former workers that are gone since the last call.
   std::vector<WorkerId> tend();
   bool is_kept() const;  // By a keeper that a successor could find.
-  // The same for any thread, though `tend` may be long overdue.
-  bool is_still_kept() const { return is_kept() && deposit_.would_still_have_keeper(); }
 
   // For an owner that will not run its core again. Its successor then need not wait for the index's
   // serving leases.

@@ -8,7 +8,6 @@
 #include "owner/daemon/state_paths.h"
 #include "service/monitor.h"
 #include "service/units.h"
-#include "service/watchdog.h"
 
 namespace poolkv::owner {
 namespace {
@@ -40,14 +39,13 @@ Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoint
   if (!identity) {
     return identity.error();
   }
-  const StartNotes notes = read_start_notes(options);
+  options.fresh = options.fresh || is_told_to_be_fresh(options);
   const Result<GatewayOptions> door = gateway_options(options);
   auto gateway = door ? Gateway::open(*door) : door.error();
   if (!gateway) {
     return gateway.error();
   }
-  remove_start_notes(options);
-  options.fresh = notes.is_fresh;
+  remove_order_to_be_fresh(options);
   auto drive = create_drive(options);
   if (!drive) {
     return drive.error();
@@ -71,15 +69,7 @@ Result<Daemon::Parts> gather_parts(Options options, service::Endpoints& endpoint
                        inherited_fleet(),
                        std::move(*drive),
                        std::move(*witness_files),
-                       notes.hung_predecessor,
                        !shares_volume_with_disk(options, stems.front())};
-}
-
-// A supervisor that is stopping an owner starts no heir.
-bool is_stop_pending() {
-  sigset_t pending{};
-  sigpending(&pending);
-  return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
 }
 
 // Everything is given back by the time that it returns: the pool, the ports and the socket.
@@ -97,12 +87,6 @@ Result<Daemon::Ending> serve(const Options& options) {
       *endpoints, {.last_turn = [&] { return daemon.last_turn(); },
                    .is_ready = [&] { return daemon.is_ready(); },
                    .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
-  const service::Watchdog watchdog(
-      options.daemon.hang_timeout,
-      {.last_turn = [&] { return daemon.last_turn(); },
-       .may_end =
-           [&] { return options.cache_only || (daemon.would_have_heir() && !is_stop_pending()); },
-       .before_end = [&] { note_hang(options, daemon.latest_incarnation()); }});
   return daemon.run();
 }
 
@@ -116,6 +100,7 @@ int run(const Options& options, char** argv) {
   if (!ending) {
     return service::complain(ending.error());
   }
+  renew_order_to_be_fresh(options);
   if (ending->is_fenced) {
     spdlog::error(
         "fenced: another owner has registered under this name, or an operator has removed it; "

@@ -3,6 +3,7 @@
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -69,21 +70,8 @@ std::string device_of(const fs::path& path) {
   return found;
 }
 
-// Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.
-bool is_told_to_be_fresh(const fs::path& socket) {
-  const std::string order = socket.string() + ".fresh";
-  std::error_code is_absent;
-  const fs::file_time_type given = fs::last_write_time(order, is_absent);
-  if (is_absent) {
-    return false;
-  }
-  const fs::path trace = fs::exists(socket, is_absent) ? socket : socket.parent_path() / ".";
-  if (fs::last_write_time(trace, is_absent) > given) {
-    spdlog::warn("ignoring {}, since an owner has started or stopped after it was made", order);
-    return false;
-  }
-  spdlog::warn("starting as with --fresh, since {} is there", order);
-  return true;
+std::string order_to_be_fresh(const Options& options) {
+  return options.socket + ".fresh";
 }
 
 }  // namespace
@@ -106,23 +94,30 @@ bool shares_volume_with_disk(const Options& options, const fs::path& path) {
   return !options.disk.empty() && device_of(options.disk) == device_of(path);
 }
 
-StartNotes read_start_notes(const Options& options) {
-  if (options.fresh || is_told_to_be_fresh(options.socket)) {
-    return {.is_fresh = true};
+// Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.
+bool is_told_to_be_fresh(const Options& options) {
+  const fs::path socket = options.socket;
+  const std::string order = order_to_be_fresh(options);
+  std::error_code is_absent;
+  const fs::file_time_type given = fs::last_write_time(order, is_absent);
+  if (is_absent) {
+    return false;
   }
-  std::underlying_type_t<Incarnation> hung = 0;
-  std::ifstream(options.socket + ".hung") >> hung;
-  return {.hung_predecessor = Incarnation{hung}};
+  const fs::path trace = fs::exists(socket, is_absent) ? socket : socket.parent_path() / ".";
+  if (fs::last_write_time(trace, is_absent) > given) {
+    spdlog::warn("ignoring {}, since an owner has started or stopped after it was made", order);
+    return false;
+  }
+  spdlog::warn("starting as with --fresh, since {} is there", order);
+  return true;
 }
 
-void remove_start_notes(const Options& options) {
-  for (const char* ending : {".fresh", ".hung"}) {
-    unlink((options.socket + ending).c_str());
-  }
+void remove_order_to_be_fresh(const Options& options) {
+  unlink(order_to_be_fresh(options).c_str());
 }
 
-void note_hang(const Options& options, Incarnation incarnation) {
-  std::ofstream(options.socket + ".hung") << raw(incarnation);
+void renew_order_to_be_fresh(const Options& options) {
+  utimes(order_to_be_fresh(options).c_str(), nullptr);
 }
 
 }  // namespace poolkv::owner

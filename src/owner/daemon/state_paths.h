@@ -14,14 +14,9 @@ std::vector<std::filesystem::path> choose_witness_stems(const Options& options);
 // By their names alone, since either may hang.
 bool shares_volume_with_disk(const Options& options, const std::filesystem::path& path);
 
-// What files beside the socket tell just one start.
-struct StartNotes {
-  bool is_fresh = false;  // SOCKET.fresh stands for --fresh where no flag can be given only once.
-  Incarnation hung_predecessor{};
-};
-
-StartNotes read_start_notes(const Options& options);  // Before this run makes its socket.
-void remove_start_notes(const Options& options);      // Once it has.
-void note_hang(const Options& options, Incarnation incarnation);
+// SOCKET.fresh stands for --fresh where no flag can be given to just one start.
+bool is_told_to_be_fresh(const Options& options);       // Before this run makes its socket.
+void remove_order_to_be_fresh(const Options& options);  // Once it has.
+void renew_order_to_be_fresh(const Options& options);  // Once it has deleted that, if there is one.
 
 }  // namespace poolkv::owner

@@ -6,13 +6,10 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from known_bugs import known_bug, promise
 from reboots import Start
 
 
-@pytest.mark.parametrize(
-    "end", ["crash", "stop_for_restart", pytest.param("terminate", marks=known_bug(803))]
-)
+@pytest.mark.parametrize("end", ["crash", "stop_for_restart", "terminate"])
 def test_the_next_start_is_fresh(start_cluster: Start, end: str) -> None:
     fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, flags=("--shards", 2))
     owner = fleet.owners[0]
@@ -22,5 +19,4 @@ def test_the_next_start_is_fresh(start_cluster: Start, end: str) -> None:
     owner.exit_status()  # So that the harness adds no flag.
     owner.restart()
     wait_until(owner.is_ready, "it is back")
-    with promise():
-        assert "starting as with --fresh" in owner.log()
+    assert "starting as with --fresh" in owner.log()

@@ -9,6 +9,7 @@ from urllib.error import HTTPError
 import pytest
 
 from harness import Cluster, metric, put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, contents
 
 SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
@@ -50,7 +51,7 @@ def test_healthz_fails_while_the_main_thread_hangs(start_cluster):
 
 @pytest.fixture
 def watched(start_cluster: Start) -> Cluster:
-    flags = ("--shards", 2, "--owner-flags=--hang-timeout 8s")
+    flags = ("--shards", 2)
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16, flags=flags)
     (master,), (owner,) = cluster.masters, cluster.owners
     master.restart([*master.argv, "--hang-timeout", "8s"])
@@ -61,11 +62,8 @@ def watched(start_cluster: Start) -> Cluster:
     return cluster
 
 
-@pytest.mark.parametrize("role", ["masters", "owners"])
-def test_a_daemon_that_hangs_ends_for_its_supervisor_to_restart_it(
-    watched: Cluster, role: str
-) -> None:
-    (node,) = getattr(watched, role)
+def test_a_master_that_hangs_ends_for_its_supervisor_to_restart_it(watched: Cluster) -> None:
+    (node,) = watched.masters
     with main_thread_stopped(node):
         assert node.exit_status() == 1
     node.restart()
@@ -79,30 +77,9 @@ def test_a_pause_is_no_hang(watched: Cluster) -> None:
     assert watched.masters[0].is_running()
 
 
-def test_a_hung_owner_without_a_keeper_stays(watched: Cluster) -> None:
+@known_bug("K23")
+def test_an_owner_that_hangs_beside_its_keeper_ends(watched: Cluster) -> None:
     (owner,) = watched.owners
-    watched.keepers[0].kill()
-    wait_until(lambda: not metric(owner, "pool_kept"), "it misses its keeper")
-    with main_thread_stopped(owner):
-        wait_until(lambda: "to end might lose values" in owner.log(), "it says why it stays")
-    assert contents(owner, ["key"]) == {"key": b"value"}
-
-
-def test_so_does_one_whose_keeper_restarts_meanwhile(watched: Cluster) -> None:
-    (owner,) = watched.owners
-    with main_thread_stopped(owner):
-        watched.keepers[0].restart()
-        wait_until(lambda: "has hung" in owner.log(), "the hang is noticed")
-        assert "to end might lose values" in owner.log()
-    assert contents(owner, ["key"]) == {"key": b"value"}
-
-
-def test_the_restart_after_a_hang_undoes_no_fence(watched: Cluster) -> None:
-    (owner,) = watched.owners
-    with main_thread_stopped(owner):
-        assert owner.exit_status() == 1
-    watched.tool("remove", owner.name)
-    owner.restart()
-    assert owner.exit_status() == 3
-    owner.restart()  # As an operator would.
-    wait_until(owner.is_ready, "it has joined again")
+    with main_thread_stopped(owner), promise():
+        wait_until(lambda: not owner.is_running(), "it has ended, as a master would have", 70)
+    assert owner.exit_status() == 1

@@ -306,10 +306,6 @@ void Fleet::check_own_place() {
   } else if (is_this_run) {
     context_.self = latest;
     context_.host.on_registered(latest, context_.settings);
-  } else if (const Incarnation hung = context_.host.hung_predecessor();
-             hung != Incarnation{} && latest >= hung && find(hung) == nullptr) {
-    fenced_ = true;
-    context_.host.on_fenced();
   } else {
     if (presumes_inheritance_ && member != nullptr && member->pool->last_id != protocol::PoolId{}) {
       set_pool(member->pool->last_id);
