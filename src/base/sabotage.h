@@ -127,6 +127,11 @@ enum class Safeguard {
   kScrubDisk,          // Every copy there is checked now and then.
   kMovePinsOnDisk,     // Small pins make way for a large one,
   kKeepMovedRows,      // and keep their rows until the new ones are durable.
+  kWritePinsAhead,     // A pin is durable on its new holder's disk before it leaves the old one's.
+  kReserveForPins,     // Nothing new takes the pool's room for pins that are only on the disk.
+  kMarkLaterPins,      // A value that is pinned after it was written gets a row that says so.
+  kYieldFoundRows,     // Unclaimed rows give way to a pin,
+  kSpareFoundPins,     // once their shard has said that they are none.
   kDoubtFailedSyncs,   // What a failed sync has covered is read back.
   kTrustDiskAgain,     // The disk is then as good as before.
   // Which copies count.

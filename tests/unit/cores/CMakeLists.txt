@@ -6,7 +6,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
                                handover_test.cc shutdown_test.cc departures_test.cc older_clients_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
-  cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc page_allocator_test.cc
+  cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
   credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
@@ -97,6 +97,9 @@ if(POOLKV_SABOTAGE)
                     DiskTier.AHoldersSave*)
   list(APPEND safeguards give-up-drain-at-shutdown claim-twins-at-shutdown)
   list(APPEND tests *.AnOrderedDrainEndsWith* *.HeirsWithDisksInDoubt*)
+  list(APPEND safeguards write-pins-ahead reserve-for-pins mark-later-pins yield-found-rows spare-found-pins)
+  list(APPEND tests MovingPins.LeaveOneDisk* DurablePins.KeepTheirRoom* DurablePins.KeepItThough*
+                    DurablePins.AreWrittenTo* DurablePins.DoNotGiveWay*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -40,7 +40,7 @@ class InheritedRows : public testing::Test {
 
   LocalState state_{.now = Time{1s}};
   MemoryDrive drive_{kMiB};
-  DiskCopies disk_{state_, &drive_};
+  DiskCopies disk_{state_, &drive_, {std::identity(), [](WriteId) { return false; }}};
 };
 
 TEST_F(InheritedRows, NoneGoesBeforeTheFirstPlanOfQuotas) {

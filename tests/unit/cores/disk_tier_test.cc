@@ -184,6 +184,20 @@ TEST_F(ALargeValueOnAFullDisk, MovesPinsOnlyAtAStop) {
   EXPECT_GT(count_readable(), last_ - 4 * kLarge);
 }
 
+TEST_F(ALargeValueOnAFullDisk, TakesNoPinsRowAtAStopBeforeItsNextIsDurable) {
+  put_among_small_ones(/*with_pins=*/true);
+  const std::vector<owner::DiskRow> before = rig_.drive(0).rows();
+  rig_.drive(0).set_holding_syncs(true);
+  rig_.owner(0).leave();
+  rig_.pass(2s);
+  for (const owner::DiskRow& old : before) {
+    const auto is_same = [&](const owner::DiskRow& row) {
+      return row.value.id == old.value.id && row.runs == old.runs;
+    };
+    EXPECT_TRUE(!old.is_pinned || std::ranges::any_of(rig_.drive(0).rows(), is_same));
+  }
+}
+
 TEST_F(ALargeValueOnAFullDisk, MovesPinsAtOnceIfItIsPinnedItself) {
   put_small_ones(/*with_pins=*/true);
   put_large_one(/*pin=*/true);

@@ -200,7 +200,8 @@ void ShardLeader::put(const protocol::Put& put) {
 
 void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time now) {
   const Record* record = state_.records().find(evict.key);
-  if (record == nullptr || record->value.id != evict.value || !names(record->holders, owner)) {
+  if (record == nullptr || record->value.id != evict.value ||
+      !(names(record->holders, owner) || state_.roster().place_of_heir(record->holders, owner))) {
     leases_.send(owner, protocol::Released{evict.key, evict.value});
   } else if (record->pinned) {
     ask({.key = evict.key, .asker = owner, .about = evict.value}, now);  // It has missed the pin.

@@ -83,6 +83,11 @@ class Copies : private BlockUsage {
   bool is_on_disk(WriteId value) const;
   bool is_saved_in_memory(WriteId value) const;
   bool is_only_in_memory(WriteId value) const;  // It is saved there to stay, and has no disk row.
+  // The pool's room that pins take, or will once they are loaded.
+  uint64_t pinned_footprint() const { return space_.pinned_footprint() + disk_.reserved_bytes(); }
+  // Whether those that are only on the disk would lack room if this copy were pinned too, and so
+  // many more bytes. Nobody but a put's writer knows whether it will be.
+  bool would_shut_out_pins(const Copy& copy, uint64_t more_bytes = 0) const;
   bool has_current_grant(const DiskCopy& copy) const;
   bool has_current_record(const DiskCopy& copy, Time since) const;
   // For each record that a leader sends, before `apply_record`.
@@ -129,6 +134,7 @@ class Copies : private BlockUsage {
   void save_again(Copy& copy, const DiskCopy& source);
   bool is_current(Epoch grant, const Digest& key) const;
   bool has_lease_since(const Digest& key, Time since) const;
+  void set_block_state(Copy& copy, BlockState state);
   void write_row(const Copy& copy);
   void list_in(GroupId shard, Copy& copy);
   void unpublish(Copy& copy);
@@ -138,7 +144,10 @@ class Copies : private BlockUsage {
   Context& context_;
   MasterLinks& links_;
   Space space_;
-  DiskCopies disk_{context_, context_.drive};
+  DiskCopies disk_{context_,
+                   context_.drive,
+                   {std::bind_front(&Space::footprint, &space_),
+                    std::bind_front(&Copies::is_saved_in_memory, this)}};
   std::vector<DiskCandidate> disk_candidates_;
 
   std::vector<Copy> copies_;  // By slot. It has room for all, so none ever moves.
@@ -160,6 +169,7 @@ class Copies : private BlockUsage {
   std::vector<SlotId> leased_;
   std::vector<SlotId> hits_;
   Time allocated_at_;
+  uint64_t undecided_bytes_ = 0;  // The footprint of pending copies, but for the predecessor's.
   uint64_t withdrawals_ = 0;
   std::vector<protocol::Forget> forgotten_;
 };

@@ -1,6 +1,7 @@
 // How Copies treats a value that is in memory, on the disk, or both. See disk/README.md.
 #include "base/sabotage.h"
 #include "owner/core/copies/copies.h"
+#include "owner/core/disk/tuning.h"
 
 namespace poolkv::owner {
 
@@ -26,6 +27,16 @@ bool Copies::is_only_in_memory(WriteId value) const {
   return copy != nullptr && copy->role == Role::kSaved && !copy->evicting && !is_cleared(*copy);
 }
 
+bool Copies::would_shut_out_pins(const Copy& copy, uint64_t more_bytes) const {
+  if (disk_.reserved_bytes() == 0 || copy.role == Role::kCached ||
+      disk_.reserved_for(copy.value.id) > 0 || !enforced(Safeguard::kReserveForPins)) {
+    return false;
+  }
+  const uint64_t pool = context_.identity.pool_bytes;
+  return pinned_footprint() + more_bytes + space_.footprint(copy.value.size) >
+         pool - pool / kPoolPerSlackForPins;
+}
+
 bool Copies::has_current_grant(const DiskCopy& copy) const {
   return is_current(copy.grant, copy.row.value.key) && !is_cleared(copy);
 }
@@ -38,7 +49,7 @@ void Copies::apply_record_on_disk(const protocol::Record& record, bool granted) 
   if (DiskCopy* copy = disk_.find(record.value.id)) {
     const Epoch epoch = links_.epoch(context_.shard_of(record.value.key));
     disk_.apply_record(record, granted ? std::optional(epoch) : std::nullopt);
-    disk_.set_alone(*copy, !is_saved_in_memory(record.value.id));
+    disk_.set_in_memory(*copy, is_saved_in_memory(record.value.id));
     if (record.pinned && copy->is_alone) {
       note_use_on_disk(record.value.id);  // The save that has pinned it has had it loaded.
     }

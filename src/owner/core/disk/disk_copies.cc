@@ -5,8 +5,11 @@
 
 namespace poolkv::owner {
 
-DiskCopies::DiskCopies(const LocalState& context, Drive* drive)
-    : context_(context), drive_(drive), pages_(drive != nullptr ? drive->pages() : 0) {}
+DiskCopies::DiskCopies(const LocalState& context, Drive* drive, Pool pool)
+    : context_(context),
+      drive_(drive),
+      pool_(std::move(pool)),
+      pages_(drive != nullptr ? drive->pages() : 0) {}
 
 DiskCopy* DiskCopies::find(WriteId value) {
   const DiskCopy* copy = std::as_const(*this).find(value);
@@ -71,9 +74,16 @@ void DiskCopies::restore(std::vector<DiskRow> rows) {
       drive_->clear(row.id);
       continue;
     }
-    end(row.value.id);
+    bool is_pinned = false;
+    if (DiskCopy* newer = find(row.value.id)) {
+      is_pinned = newer->row.is_pinned;
+      end(*newer);
+    }
     age.used -= 1us;
-    fill(std::move(row), DiskStage::kFound, age);
+    DiskCopy& copy = fill(std::move(row), DiskStage::kFound, age);
+    if (is_pinned) {
+      learn_of_pin(copy);
+    }
   }
   free_rows_.clear();
   for (size_t row = copies_.size(); row-- > 0;) {
@@ -81,6 +91,25 @@ void DiskCopies::restore(std::vector<DiskRow> rows) {
       free_rows_.push_back(static_cast<DiskRowId>(row));
     }
   }
+}
+
+void DiskCopies::learn_of_pin(DiskCopy& found) {
+  order_.unlist(slot_of(found));
+  add_to_total(found, -1);
+  found.row.is_pinned = true;
+  add_to_total(found, +1);
+}
+
+uint64_t DiskCopies::reserved_for(WriteId value) const {
+  const DiskCopy* copy = find(value);
+  return copy != nullptr ? reserved_for(*copy) : 0;
+}
+
+uint64_t DiskCopies::reserved_for(const DiskCopy& copy) const {
+  const bool may_be_held = copy.is_found() || copy.stage == DiskStage::kClaimed || copy.is_saved();
+  return may_be_held && copy.row.is_pinned && !copy.is_in_memory
+             ? pool_.footprint(copy.row.value.size)
+             : 0;
 }
 
 DiskCopy* DiskCopies::add_outside(PageRun stretch, const protocol::Record& record, Epoch grant,
@@ -150,6 +179,7 @@ void DiskCopies::keep_turn_if_inherited(const DiskCopy& copy) {
 }
 
 void DiskCopies::save(DiskCopy& copy, Time put_at) {
+  copy.is_ahead = false;
   set_stage(copy, DiskStage::kSaved);
   if (const protocol::Value& value = copy.row.value; put_at < planned_at_) {
     order_.quotas().discount_for_fleet(namespace_of(copy.row.generation),
@@ -168,7 +198,7 @@ void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoc
     return;
   }
   if (!protocol::names(record.holders, context_.self)) {
-    if (copy->stage != DiskStage::kClaimed) {
+    if (copy->stage != DiskStage::kClaimed && !copy->is_ahead) {
       withdraw(record.value.id);
     }
     return;
@@ -224,8 +254,17 @@ void DiskCopies::end_operation(DiskCopy& copy) {
 
 void DiskCopies::touch(WriteId value) {
   if (const DiskCopy* copy = find(value)) {
+    list_found(*copy, false);
     order_.touch(slot_of(*copy), context_.now);
+    list_found(*copy, true);
   }
+}
+
+void DiskCopies::set_in_memory(DiskCopy& copy, bool is_in_memory) {
+  reserved_bytes_ -= reserved_for(copy);
+  copy.is_in_memory = is_in_memory;
+  reserved_bytes_ += reserved_for(copy);
+  set_alone(copy, !is_in_memory);
 }
 
 void DiskCopies::set_alone(DiskCopy& copy, bool is_alone) {
@@ -260,6 +299,30 @@ DiskCopy* DiskCopies::next_victim() {
   return slot ? &copies_[raw(*slot)] : nullptr;
 }
 
+DiskCopy* DiskCopies::next_found_victim() {
+  const auto first = std::ranges::max_element(found_victims_, {}, [&](const auto& of_space) {
+    const auto& [space, oldest_first] = of_space;
+    return std::pair(order_.quotas().rank(space).tier, context_.now - oldest_first.begin()->first);
+  });
+  return first != found_victims_.end() ? &at(first->second.begin()->second) : nullptr;
+}
+
+void DiskCopies::list_found(const DiskCopy& copy, bool is_listed) {
+  if (!copy.is_found() || copy.row.is_pinned) {
+    return;
+  }
+  const protocol::NamespaceId space = namespace_of(copy.row.generation);
+  auto& oldest_first = found_victims_[space];
+  if (is_listed) {
+    oldest_first.emplace(last_used(copy), copy.row.id);
+  } else {
+    oldest_first.erase({last_used(copy), copy.row.id});
+  }
+  if (oldest_first.empty()) {
+    found_victims_.erase(space);
+  }
+}
+
 DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
   DiskCopy& copy = at(row.id);
   by_value_[row.value.id] = row.id;
@@ -268,8 +331,10 @@ DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
     by_page_[run.first] = row.id;
   }
   copy = {.row = std::move(row), .position = age.position, .stage = stage};
-  add_to_total(copy, +1);
+  copy.is_in_memory = pool_.has_saved(copy.row.value.id);
+  copy.is_marked = copy.row.is_pinned;
   order_.resume(slot_of(copy), copy.row.value.size, {age.used, age.position});
+  add_to_total(copy, +1);
   keep_turn_if_inherited(copy);
   return copy;
 }
@@ -280,6 +345,15 @@ void DiskCopies::add_to_total(const DiskCopy& copy, int64_t sign) {
   total.pins += copy.row.is_pinned ? sign : 0;
   total.pages += sign * copy.pages();
   total.bytes += sign * copy.row.value.size;
+  reserved_bytes_ += sign * reserved_for(copy);
+  list_found(copy, sign > 0);
+  if (copy.stage == DiskStage::kSaved && copy.row.is_pinned && !copy.is_marked) {
+    if (sign > 0) {
+      unmarked_pins_.insert(copy.row.id);
+    } else {
+      unmarked_pins_.erase(copy.row.id);
+    }
+  }
   if (const protocol::Value& value = copy.row.value; copy.stage == DiskStage::kSaved) {
     order_.quotas().count(namespace_of(copy.row.generation),
                           sign * static_cast<int64_t>(protocol::quota_charge(value.size)),

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
 
 #include "owner/core/context.h"
 #include "owner/core/disk/page_allocator.h"
@@ -15,6 +16,7 @@ enum class DiskStage : uint8_t {
   kFound,    // An earlier run has left its row. It only takes up room.
   kClaimed,  // Its shard has been asked to name this run in that one's place.
   kWriting,
+  kPrepared,    // It is written, for a repair whose record does not name this owner yet.
   kSaved,       // The record names this owner, and may do so for this copy alone.
   kEvicting,    // It still does, and its shard has been asked to end the value.
   kSuperseded,  // It is being moved, and stays for an heir until its new row is durable.
@@ -35,6 +37,9 @@ struct DiskCopy {
   bool is_alone = false;         // It is saved, and no copy in memory is.
   bool is_unreadable = false;    // Its latest read gave an error, which says nothing of its bytes.
   bool was_written_out = false;  // At this owner's stop, and so only just now.
+  bool is_ahead = false;         // It is kPrepared, or is being written to be.
+  bool is_in_memory = false;     // A copy there is saved, whatever this one's stage.
+  bool is_marked = false;        // An heir would find its row pinned.
 
   bool is_saved() const { return stage == DiskStage::kSaved || stage == DiskStage::kEvicting; }
   // Its row may come from a file, so more than the id must agree.
@@ -54,7 +59,12 @@ struct DiskCopy {
 // disk it stays empty.
 class DiskCopies {
  public:
-  DiskCopies(const LocalState& context, Drive* drive);
+  struct Pool {
+    std::function<uint32_t(uint32_t size)> footprint;
+    std::function<bool(WriteId)> has_saved;
+  };
+
+  DiskCopies(const LocalState& context, Drive* drive, Pool pool);
 
   uint32_t pages() const { return pages_; }
   uint32_t free_pages() const { return allocator_.free_pages(); }
@@ -62,6 +72,9 @@ class DiskCopies {
   uint64_t bytes_in(DiskStage stage) const { return totals_[raw(stage)].bytes; }
   size_t count(DiskStage stage) const { return totals_[raw(stage)].count; }
   size_t pins_in(DiskStage stage) const { return totals_[raw(stage)].pins; }
+  // The room in the pool that pins will need which are, or may be, held only here.
+  uint64_t reserved_bytes() const { return reserved_bytes_; }
+  uint64_t reserved_for(WriteId value) const;
 
   const std::deque<DiskCopy>& by_row() const { return copies_; }
   DiskCopy& at(DiskRowId row) { return copies_[raw(row)]; }
@@ -76,12 +89,15 @@ class DiskCopies {
   absl::InlinedVector<WriteId, 1> found_of(const Digest& key) const;
   std::vector<WriteId> found() const;
   const absl::btree_set<DiskRowId>& evicting() const { return evicting_; }
+  // Saved copies that were pinned only after they had been written.
+  const absl::btree_set<DiskRowId>& unmarked_pins() const { return unmarked_pins_; }
 
   // The rows of an earlier run, newest first, before any other is added. It clears those whose
   // pages a newer one has. Of two for one value it keeps the older, since only that may be durable.
   void restore(std::vector<DiskRow> rows);
   // A found copy is about to be claimed. The shard's answer saves or ends it.
   void claim(DiskCopy& copy) { set_stage(copy, DiskStage::kClaimed); }
+  void learn_of_pin(DiskCopy& found);
   // A row and pages for a write. Null if there is no room now.
   DiskCopy* add(const protocol::Record& record, Epoch grant, const Age& age) {
     return add_outside({}, record, grant, age);
@@ -111,7 +127,7 @@ class DiskCopies {
   // The value was used, on this host or any other.
   void touch(WriteId value);
   Time last_used(const DiskCopy& copy) const { return order_.last_used(slot_of(copy)); }
-  void set_alone(DiskCopy& copy, bool is_alone);
+  void set_in_memory(DiskCopy& copy, bool is_in_memory);
   bool is_any_alone() const { return alone_ > 0; }
   uint64_t bytes_alone() const { return bytes_alone_; }
   uint64_t charge_of_those_alone(protocol::NamespaceId space) const;  // To its quota.
@@ -124,6 +140,9 @@ class DiskCopies {
   QuotaOrder::Tier tier_of(const DiskCopy& copy) const {
     return order_.quotas().rank(namespace_of(copy.row.generation)).tier;
   }
+  // The same among found copies, and then only by their rows.
+  DiskCopy* next_found_victim();
+  void unlist_found(const DiskCopy& found) { list_found(found, false); }  // Until it is touched.
   void pass_over(const DiskCopy& victim) { order_.unlist(slot_of(victim)); }
 
  private:
@@ -147,12 +166,16 @@ class DiskCopies {
                         const Age& age);
   DiskCopy& fill(DiskRow row, DiskStage stage, const Age& age);
   void keep_turn_if_inherited(const DiskCopy& copy);
+  void set_alone(DiskCopy& copy, bool is_alone);
+  uint64_t reserved_for(const DiskCopy& copy) const;
+  void list_found(const DiskCopy& copy, bool is_listed);
   void add_to_total(const DiskCopy& copy, int64_t sign);
   void add_to_cohort(const DiskCopy& copy, int64_t sign);
   void free_if_idle(DiskCopy& copy);
 
   const LocalState& context_;
   Drive* drive_;
+  Pool pool_;
   uint32_t pages_;
   PageAllocator allocator_{pages_};
   std::deque<DiskCopy> copies_;  // By row.
@@ -162,6 +185,10 @@ class DiskCopies {
   absl::btree_map<uint32_t, DiskRowId> by_page_;
   absl::btree_set<DiskRowId> evicting_;
   absl::btree_set<DiskRowId> superseded_;
+  absl::btree_set<DiskRowId> unmarked_pins_;
+  absl::btree_map<protocol::NamespaceId, absl::btree_set<std::pair<Time, DiskRowId>>>
+      found_victims_;
+  uint64_t reserved_bytes_ = 0;
   uint64_t withdrawals_ = 0;
   int64_t alone_ = 0;
   int64_t bytes_alone_ = 0;

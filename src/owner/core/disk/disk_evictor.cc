@@ -28,6 +28,9 @@ bool DiskEvictor::make_room(uint64_t pages, bool is_for_pin) {
   for (size_t tries = 0;
        tries < kMostDiskVictimsAtOnce && disk_.free_pages() + pages_coming() < wanted; ++tries) {
     DiskCopy* victim = disk_.next_victim();
+    if (victim == nullptr && is_for_pin && enforced(Safeguard::kYieldFoundRows)) {
+      victim = disk_.next_found_victim();
+    }
     if (victim == nullptr) {
       return disk_.free_pages() + pages_coming() > free_before;
     }
@@ -69,11 +72,12 @@ void DiskEvictor::on_serving(GroupId shard) {
 bool DiskEvictor::clear_stretch(uint32_t pages, bool is_for_pin) {
   if (stretch_.in_the_way.empty() && stretch_.to_move.empty() && pages_coming() == 0) {
     const QuotaOrder::Tier tier = tier_in_turn();
-    std::optional<Stretch> found = find_stretch(pages, tier, /*may_move_pins=*/false);
+    std::optional<Stretch> found = find_stretch({{0, pages}, tier}, /*may_move_pins=*/is_stopping_);
     // Any other value can stay in memory, where all that quotas protect has room.
     for (const QuotaOrder::Tier for_pin : {tier, QuotaOrder::Tier::kLast}) {
       if (!found && is_for_pin) {
-        found = find_stretch(pages, for_pin, enforced(Safeguard::kMovePinsOnDisk));
+        found = find_stretch({{0, pages}, for_pin, enforced(Safeguard::kYieldFoundRows)},
+                             enforced(Safeguard::kMovePinsOnDisk));
       }
     }
     if (!found) {
@@ -110,16 +114,20 @@ DiskCopy* DiskEvictor::take_pin_to_move() {
 }
 
 // From the next victim on, whose neighbours were written at about its time.
-std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint32_t pages, QuotaOrder::Tier tier,
+std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(const Stretch& wanted,
                                                               bool may_move_pins) const {
+  const uint32_t pages = wanted.pages.count;
+  const auto from = [&](uint32_t page) {
+    return Stretch{{page, pages}, wanted.tier, wanted.takes_found};
+  };
   const DiskCopy* victim = disk_.next_victim();
   const auto& runs = disk_.by_first_page_of_run();
-  Stretch stretch{
-      {victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0, pages}, tier};
+  Stretch stretch =
+      from(victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0);
   auto run = runs.lower_bound(stretch.pages.first);
   for (uint64_t left = pages + kMostDiskRowsPerStep; left > 0; --left) {
     if (stretch.pages.first + pages > disk_.pages()) {
-      stretch = {{0, pages}, tier};
+      stretch = from(0);
       run = runs.begin();
     }
     if (run == runs.end() || run->first >= stretch.pages.first + pages) {
@@ -132,7 +140,7 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(uint32_t pages, Qu
     } else if (may_move_pins && can_move(copy, pages)) {
       stretch.to_move.push_back(copy.row.value.id);
     } else {
-      stretch = {{run != runs.end() ? run->first : disk_.pages(), pages}, tier};
+      stretch = from(run != runs.end() ? run->first : disk_.pages());
     }
   }
   return std::nullopt;
@@ -143,13 +151,16 @@ bool DiskEvictor::can_move(const DiskCopy& copy, uint64_t for_pages) const {
          copies_.is_saved_in_memory(copy.row.value.id);
 }
 
-// A stop must write every value, even if no pin has room for two rows. So smaller ones that are in
-// memory lose their rows first. At other times a power cut could take a pin meanwhile.
+// A pin only moves, or a power cut could take it meanwhile.
 bool DiskEvictor::gives_way(const DiskCopy& copy, const Stretch& to) const {
-  const bool must_move = is_stopping_ && copies_.is_saved_in_memory(copy.row.value.id);
-  return must_move ? can_move(copy, to.pages.count)
-                   : copy.stage == DiskStage::kSaved && !copy.row.is_pinned &&
-                         disk_.tier_of(copy) >= to.tier;
+  if (copy.row.is_pinned) {
+    return false;
+  }
+  if (is_stopping_ && copies_.is_saved_in_memory(copy.row.value.id)) {
+    return can_move(copy, to.pages.count);
+  }
+  return (copy.stage == DiskStage::kSaved || (copy.is_found() && to.takes_found)) &&
+         disk_.tier_of(copy) >= to.tier;
 }
 
 void DiskEvictor::displace(DiskCopy& copy) {
@@ -165,12 +176,14 @@ void DiskEvictor::displace(DiskCopy& copy) {
 uint64_t DiskEvictor::pages_coming() const {
   return std::max<uint64_t>(disk_.pages_in(DiskStage::kEvicting), disk_.evicting().size()) +
          disk_.pages_in(DiskStage::kSuperseded) + disk_.pages_in(DiskStage::kEnded) +
-         copies_.cleared_pages();
+         copies_.cleared_pages() + found_.pages_coming();
 }
 
 void DiskEvictor::evict(DiskCopy& victim) {
   const bool is_in_memory = copies_.is_saved_in_memory(victim.row.value.id);
-  if (is_in_memory && is_stopping_) {
+  if (victim.is_found()) {
+    found_.evict(victim);
+  } else if (is_in_memory && is_stopping_) {
     disk_.pass_over(victim);
   } else if (is_in_memory || !enforced(Safeguard::kEvictDiskByCommit)) {
     disk_.end(victim);

@@ -1,15 +1,20 @@
 #pragma once
 
 #include "owner/core/copies/copies.h"
+#include "owner/core/disk/found_victims.h"
 
 namespace poolkv::owner {
 
 // Makes room on the disk. A value that is also in memory merely loses its copy here. Any other is
-// evicted by its shard, as one in the pool would be.
+// evicted by its shard, as one in the pool would be. Unclaimed rows give way only to pins.
 class DiskEvictor {
  public:
-  DiskEvictor(Context& context, MasterLinks& links, Copies& copies)
-      : context_(context), links_(links), copies_(copies), disk_(copies.disk()) {}
+  DiskEvictor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
+      : context_(context),
+        links_(links),
+        copies_(copies),
+        disk_(copies.disk()),
+        found_(context, links, disk_, lookups) {}
 
   // Restores the headroom, and has at least so many more pages on their way. False if none are.
   bool make_room(uint64_t pages, bool is_for_pin = false);
@@ -18,6 +23,7 @@ class DiskEvictor {
   PageRun stretch() const { return stretch_.pages; }
   void give_up_stretch() { stretch_ = {}; }
   void evict(DiskCopy& victim);
+  void displace(DiskCopy& copy);  // The same, but at a stop one that is in memory is written again.
   void on_spared(WriteId value);
   // What was asked in an earlier epoch may be lost.
   void on_serving(GroupId shard);
@@ -29,18 +35,17 @@ class DiskEvictor {
   struct Stretch {
     PageRun pages;
     QuotaOrder::Tier tier{};  // Values that would go later than this stay.
+    bool takes_found = false;
     std::vector<WriteId> in_the_way;
     std::vector<WriteId> to_move;
   };
 
   bool make_room_from_cleared(uint64_t pages);          // False if it has made none.
   bool clear_stretch(uint32_t pages, bool is_for_pin);  // False if it finds none.
-  std::optional<Stretch> find_stretch(uint32_t pages, QuotaOrder::Tier tier,
-                                      bool may_move_pins) const;
+  std::optional<Stretch> find_stretch(const Stretch& wanted, bool may_move_pins) const;
   QuotaOrder::Tier tier_in_turn() const;
   bool can_move(const DiskCopy& copy, uint64_t for_pages) const;
   bool gives_way(const DiskCopy& copy, const Stretch& to) const;
-  void displace(DiskCopy& copy);
   uint64_t pages_coming() const;
   void ask_shard(const DiskCopy& victim);
 
@@ -48,6 +53,7 @@ class DiskEvictor {
   MasterLinks& links_;
   Copies& copies_;
   DiskCopies& disk_;
+  FoundVictims found_;
   Stretch stretch_;
   bool is_stopping_ = false;
 };

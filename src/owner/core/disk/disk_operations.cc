@@ -23,12 +23,14 @@ void DiskOperations::read(DiskCopy& copy, std::optional<Extent> into, Done done)
 
 void DiskOperations::sync(const DiskLabel& label) {
   unsynced_.on_sync_begun();
+  syncing_since_ = context_.now;
   context_.drive->sync({}, label);
 }
 
 bool DiskOperations::on_done(const DiskCompletion& completion) {
   auto entry = under_way_.extract(completion.id);
   if (!entry) {
+    syncing_since_.reset();
     unsynced_.on_synced(completion.result);
     count(Kind::kSync, 0, completion.result);
     return false;
@@ -88,6 +90,10 @@ bool DiskOperations::is_unreadable() const {
 bool DiskOperations::is_sound() const {
   return takes_work() &&
          (!has_failed_latest_write_ || context_.now >= last_mishap_ + kDiskIsTriedAgainAfter);
+}
+
+bool DiskOperations::is_sync_overdue() const {
+  return syncing_since_ && context_.now >= *syncing_since_ + kLongestWaitForDurability;
 }
 
 DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {

@@ -9,6 +9,7 @@ void DiskTier::poll(bool is_reclaiming) {
     return;
   }
   catch_up_.poll(is_reclaiming);
+  arriving_pins_.poll();
   for (const DiskCandidate& candidate : copies_.take_disk_candidates()) {
     write_behind_.offer(candidate);
   }
@@ -32,6 +33,7 @@ protocol::Fill DiskTier::complete(protocol::Fill fill, bool is_reclaiming) const
     const bool strands_copies = operations_.is_unreadable() && disk.is_any_alone();
     fill.disk = strands_copies ? kStranding : operations_.is_sound() ? kSound : kUnwritable;
     fill.lacks_kept_disk = report().lacks_kept_disk() && !is_reclaiming;
+    fill.pinned = percent_of(copies_.pinned_footprint(), context_.identity.pool_bytes);
     fill.disk_room = percent_of(disk.free_pages(), disk.pages());
   }
   return fill;

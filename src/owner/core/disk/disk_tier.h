@@ -1,5 +1,6 @@
 #pragma once
 
+#include "owner/core/disk/arriving_pins.h"
 #include "owner/core/disk/catch_up.h"
 #include "owner/core/disk/disk_scrubber.h"
 #include "owner/core/disk/pin_keeper.h"
@@ -10,13 +11,13 @@ namespace poolkv::owner {
 class DiskTier {
  public:
   DiskTier(Context& context, MasterLinks& links, Copies& copies, AllocationQueue& allocations,
-           LostCopyReports& lost_copy_reports, Scrubber& pool_scrubber)
+           Lookups& lookups, LostCopyReports& lost_copy_reports, Scrubber& pool_scrubber)
       : context_(context),
         copies_(copies),
         pool_scrubber_(pool_scrubber),
         operations_(context, copies.disk()),
         loader_(context, copies, allocations, operations_, lost_copy_reports),
-        evictor_(context, links, copies),
+        evictor_(context, links, copies, lookups),
         write_behind_(context, copies, operations_, evictor_, pool_scrubber),
         scrubber_(context, copies.disk(), operations_, lost_copy_reports),
         pins_(context, copies, loader_, write_behind_) {}
@@ -32,14 +33,16 @@ class DiskTier {
   Loader& loader() { return loader_; }
   DiskEvictor& evictor() { return evictor_; }
   WriteBehind& write_behind() { return write_behind_; }
+  ArrivingPins& arriving_pins() { return arriving_pins_; }
 
   void sync(const DiskLabel& label) {
     write_behind_.finish_moves();
     operations_.sync(label);
   }
-  // Whether writes wait for room that only a sync can free.
+  // Whether writes wait for room that only a sync can free, or repairs for that sync itself.
   bool awaits_sync() const {
-    return !copies_.disk().superseded().empty() && is_working() && is_durable();
+    return (write_behind_.awaits_sync() || arriving_pins_.awaits_sync()) && is_working() &&
+           is_durable();
   }
   // False if the operation was that.
   bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
@@ -70,6 +73,7 @@ class DiskTier {
   WriteBehind write_behind_;
   DiskScrubber scrubber_;
   PinKeeper pins_;
+  ArrivingPins arriving_pins_{context_, copies_.disk(), operations_, write_behind_};
   DiskCatchUp catch_up_{context_, copies_, operations_, write_behind_};
 };
 

@@ -31,6 +31,8 @@ inline constexpr Duration kLongestWaitForLoad = 2s;
 inline constexpr Duration kPauseAfterWriteError = 1s;
 // Only a write shows that a disk takes them again, and repairs may be all that would bring one.
 inline constexpr Duration kDiskIsTriedAgainAfter = 10s;
+// A pin that moves here waits no longer for room on the disk, and for no sync that takes longer.
+inline constexpr Duration kLongestWaitForDurability = 5s;
 // A disk is reported as failing for this long after an error, so that monitoring sees it.
 inline constexpr Duration kDiskFailsFor = 60s;
 
@@ -42,6 +44,8 @@ inline constexpr uint64_t kDiskPerHeadroom = 64;
 inline constexpr uint64_t kDiskPerScatteredRoom = 32;
 // A larger value would push out too many others before its pages were free.
 inline constexpr uint64_t kDiskPerLargestValue = 4;
+// Beside the room of the pins that are still to be loaded. Blocks cannot fill a pool to the byte.
+inline constexpr uint64_t kPoolPerSlackForPins = 32;
 
 // ---- What is written.
 

@@ -67,8 +67,16 @@ void WriteBehind::finish_moves() {
   }
 }
 
+bool WriteBehind::awaits_sync() const {
+  return std::ranges::any_of(disk_.superseded(), [&](DiskRowId row) {
+    const DiskCopy* moved = disk_.find(disk_.at(row).row.value.id);
+    return moved != nullptr && moved->is_saved();
+  });
+}
+
 void WriteBehind::poll() {
   finish_moves();
+  mark_pins();
   for (; !repaired_.empty(); repaired_.pop_front()) {
     if (!may_write()) {
       queue(repaired_.front()->value);  // A disk that is out of order holds up no repair.
@@ -79,6 +87,24 @@ void WriteBehind::poll() {
   for (; !line_.empty() && try_write(line_.front().value); line_.pop_front()) {
     in_line_.erase(line_.front().value);
     bytes_in_line_ -= line_.front().footprint;
+  }
+}
+
+// An heir keeps room for pins by their rows. None is changed in place, where a power cut could tear
+// it. They take turns, since one may find no room.
+void WriteBehind::mark_pins() {
+  const absl::btree_set<DiskRowId>& rows = disk_.unmarked_pins();
+  while (!rows.empty() && may_write() && window_.has_room() && !is_writing_out_ &&
+         enforced(Safeguard::kMarkLaterPins)) {
+    const auto next = rows.upper_bound(last_unmarked_);
+    last_unmarked_ = next != rows.end() ? *next : *rows.begin();
+    DiskCopy& pin = disk_.at(last_unmarked_);
+    const WriteId value = pin.row.value.id;
+    DiskCopy* marked = copies_.is_saved_in_memory(value) ? disk_.move_out_of({}, pin) : nullptr;
+    if (marked == nullptr) {
+      return;
+    }
+    write(copies_.find(value), *marked);
   }
 }
 
@@ -93,24 +119,34 @@ bool WriteBehind::try_write(WriteId value) {
   if (!copies_.is_only_in_memory(value)) {
     return true;
   }
+  const Hold source = copies_.find(value);
+  return try_write(source, source->record(), copies_.age_of(*source));
+}
+
+bool WriteBehind::try_write_ahead(const Hold& source, const protocol::Record& record) {
+  const bool is_over = try_write(source, record, {context_.now});
+  if (DiskCopy* copy = disk_.find(record.value.id)) {
+    copy->is_ahead = true;
+  }
+  return is_over;
+}
+
+bool WriteBehind::try_write(const Hold& source, const protocol::Record& record, const Age& age) {
   if (!may_write() || !window_.has_room()) {
     return false;
   }
-  const Hold source = copies_.find(value);
-  const uint32_t pages = disk_pages_for(source->value.size);
-  const bool may_push = may_push_out_others(*source);
-  DiskCopy* copy = may_push || is_writing_out_
-                       ? disk_.add(source->record(), source->grant, copies_.age_of(*source))
-                       : nullptr;
+  const uint32_t pages = disk_pages_for(record.value.size);
+  const bool may_push = may_push_out_others(record);
+  DiskCopy* copy = may_push || is_writing_out_ ? disk_.add(record, source->grant, age) : nullptr;
   if (copy == nullptr &&
-      !(may_push && evictor_.make_room(std::max(pages, 1U), source->pinned) && move_pins())) {
-    skip(*source);
+      !(may_push && evictor_.make_room(std::max(pages, 1U), record.pinned) && move_pins())) {
+    skip(record);
     return true;
   }
   if (copy == nullptr) {
     return false;
   }
-  evictor_.make_room(0);
+  evictor_.make_room(0, record.pinned);
   write(source, *copy);
   return true;
 }
@@ -118,11 +154,15 @@ bool WriteBehind::try_write(WriteId value) {
 bool WriteBehind::move_pins() {
   while (DiskCopy* pin = window_.has_room() ? evictor_.take_pin_to_move() : nullptr) {
     DiskCopy* moved = disk_.move_out_of(evictor_.stretch(), *pin);
-    if (moved == nullptr) {
+    if (moved != nullptr) {
+      write(copies_.find(moved->row.value.id), *moved);
+    } else if (is_writing_out_) {
+      evictor_.displace(
+          *pin);  // A stop must write every value, even if no pin has room for two rows.
+    } else {
       evictor_.give_up_stretch();
       return false;
     }
-    write(copies_.find(moved->row.value.id), *moved);
   }
   return true;
 }
@@ -137,19 +177,19 @@ void WriteBehind::write(const Hold& source, DiskCopy& copy) {
                     });
 }
 
-bool WriteBehind::may_push_out_others(const Copy& source) const {
-  const uint64_t share = is_writing_out_ && source.pinned ? 1 : kDiskPerLargestValue;
-  return disk_pages_for(source.value.size) <= disk_.pages() / share;
+bool WriteBehind::may_push_out_others(const protocol::Record& record) const {
+  const uint64_t share = is_writing_out_ && record.pinned ? 1 : kDiskPerLargestValue;
+  return disk_pages_for(record.value.size) <= disk_.pages() / share;
 }
 
-void WriteBehind::skip(const Copy& source) {
-  if (source.pinned) {
+void WriteBehind::skip(const protocol::Record& record) {
+  if (record.pinned) {
     return;  // PinKeeper offers it again.
   }
   if (is_writing_out_) {
-    unfit_.push_back(source.value.id);
+    unfit_.push_back(record.value.id);
   } else {
-    context_.counters.disk->skipped_bytes += source.value.size;
+    context_.counters.disk->skipped_bytes += record.value.size;
   }
 }
 
@@ -163,6 +203,8 @@ void WriteBehind::on_written(const Copy& source, DiskCopy& copy, std::optional<D
     paused_until_ = context_.now + kPauseAfterWriteError;
   } else if (copy.stage == DiskStage::kWriting && source.role == Role::kSaved && !source.ended) {
     disk_.save(copy, source.put_at);
+  } else if (copy.stage == DiskStage::kWriting && copy.is_ahead) {
+    disk_.set_stage(copy, DiskStage::kPrepared);
   }
 }
 

@@ -28,6 +28,9 @@ class WriteBehind {
   // Queues it if it is worth writing. A repaired copy's eviction would end a value that may be safe
   // on another disk. So that is written first, whatever the limit, and stays in memory until then.
   void offer(const DiskCandidate& candidate);
+  // For a copy that the record does not name yet. False if it has to wait. If it has no row
+  // otherwise, no room can be made for it.
+  bool try_write_ahead(const Hold& source, const protocol::Record& record);
   // Before a stop: from now on every saved copy is written, pins first, whatever the limit. Each
   // call begins a lap over those that are still only in memory.
   void write_out();
@@ -37,6 +40,7 @@ class WriteBehind {
   void poll();
   // Frees the rows that pins have left. Call it before each sync too, since a pin may have ended.
   void finish_moves();
+  bool awaits_sync() const;  // To finish one.
 
   uint64_t finished_writes() const { return finished_writes_; }
   bool has_repaired_waiting() const { return !repaired_.empty(); }
@@ -54,10 +58,12 @@ class WriteBehind {
   void queue(const protocol::Value& value);
   // False if it has to wait.
   bool try_write(WriteId value);
+  bool try_write(const Hold& source, const protocol::Record& record, const Age& age);
+  void mark_pins();
   bool move_pins();  // False if one of them has nowhere to go.
   void write(const Hold& source, DiskCopy& copy);
-  bool may_push_out_others(const Copy& source) const;
-  void skip(const Copy& source);
+  bool may_push_out_others(const protocol::Record& record) const;
+  void skip(const protocol::Record& record);
   void on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result);
 
   Context& context_;
@@ -74,6 +80,7 @@ class WriteBehind {
   uint64_t bytes_in_line_ = 0;
   DiskWindow window_{kWriteBehindDepth, context_.identity.pool_bytes};
   Time paused_until_;
+  DiskRowId last_unmarked_{};
   uint64_t finished_writes_ = 0;
   bool is_writing_out_ = false;
   std::vector<WriteId> unfit_;

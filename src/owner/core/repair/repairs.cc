@@ -122,14 +122,10 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   }
   copy->holders = repair.record.holders;
   fetching_bytes_ += charge_of(value);
-  const auto go_on = [this, copy, replaces = repair.replaces] {
+  const auto go_on = [this, copy, repair] {
     on_fetched(charge_of(copy->value));
-    if (copy->whole && !copy->ended && !fleet_.refuses_repairs()) {
-      adopt(copy, replaces);
-    } else {
-      decline(copy->value.key);
-      finish(*copy);
-    }
+    const auto conclude = std::bind_front(&Repairs::adopt, this, copy, repair.replaces);
+    can_adopt(*copy) ? arriving_pins_.prepare(copy, repair.record, conclude) : conclude();
   };
   if (copy->whole) {
     scrubber_.recheck(copy, go_on);  // A cached copy that has gone bad must not replace a good one.
@@ -148,8 +144,9 @@ bool Repairs::must_keep_room(const protocol::Repair& repair) const {
 // The leader goes by old news, and does not know what the other shards' leaders have ordered.
 bool Repairs::would_be_crowded(const protocol::Repair& repair) const {
   const Space& space = copies_.space();
-  const uint64_t pinned = space.pinned_footprint() + space.bytes(BlockState::kPending) +
-                          space.footprint(repair.record.value.size);
+  const protocol::Value& value = repair.record.value;
+  const uint64_t pinned = copies_.pinned_footprint() + space.bytes(BlockState::kPending) +
+                          space.footprint(value.size) - copies_.disk().reserved_for(value.id);
   return percent_of(pinned, context_.identity.pool_bytes) > repair.most_pinned;
 }
 
@@ -171,8 +168,17 @@ void Repairs::decline(const Digest& key) {
   links_.send(context_.shard_of(key), protocol::Decline{key});
 }
 
+bool Repairs::can_adopt(const Copy& copy) const {
+  return copy.whole && !copy.ended && !fleet_.refuses_repairs();
+}
+
 void Repairs::adopt(const Hold& copy, Incarnation replaces) {
   const protocol::Value& value = copy->value;
+  if (!can_adopt(*copy)) {
+    decline(value.key);
+    finish(*copy);
+    return;
+  }
   under_way_.at(value.id) = Offer(copy);
   if (copy->role == Role::kCached) {  // This owner's own put has been answered meanwhile.
     copy->role = Role::kPending;
@@ -190,6 +196,7 @@ void Repairs::adopt(const Hold& copy, Incarnation replaces) {
 
 void Repairs::finish(Copy& copy) {
   under_way_.erase(copy.value.id);
+  arriving_pins_.conclude(copy);
   pages_finished_ += disk_pages_for(copy.value.size);
   revalidator_.keep_as_cache(copy, Role::kPending);
 }

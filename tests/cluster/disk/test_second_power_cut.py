@@ -1,0 +1,36 @@
+"""A full disk that awaits `reclaim-disks` makes room for new pins (bug 702)."""
+
+import time
+
+from harness import MIB, payload, put_eventually
+from reboots import (
+    Start,
+    await_call_for_order,
+    boot,
+    contents,
+    cut_power,
+    put_on_disks,
+    start_with_disks,
+)
+
+PINS = {f"pin {number}": payload(number, MIB) for number in range(10)}
+
+
+def test_pins_outlast_a_second_power_cut(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    put_on_disks(fleet, ((f"{number}", bytes(MIB)) for number in range(80)))
+
+    def black_out() -> None:
+        time.sleep(4)  # A power cut may take only the last second.
+        cut_power(fleet, fleet.owners + fleet.masters)
+        boot(fleet.masters + fleet.owners)
+        await_call_for_order(fleet)
+
+    black_out()
+    store = fleet.connect(0)
+    for key, value in PINS.items():
+        put_eventually(store, key, value, pin=True)
+    black_out()
+    fleet.tool("reclaim-disks")
+    lost = [key for key, found in contents(fleet.owners[0], PINS).items() if found != PINS[key]]
+    assert lost == []

@@ -1,0 +1,184 @@
+// What keeps a pin on the disks through moves and power cuts, and its room in the pool after a
+// boot.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class DurablePins : public testing::Test {
+ protected:
+  static constexpr uint32_t kSize = 32 * kKiB;
+  static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
+  static constexpr uint64_t kOnADisk = 2 * kInAPool;
+
+  explicit DurablePins(size_t owners = 2, bool has_keepers = false)
+      : rig_(owners, 2s, has_keepers, kOnADisk * kSize) {}
+
+  static Digest key(uint64_t number) { return {number << 54, number}; }
+
+  bool save(uint64_t number, bool pin, uint32_t size = kSize) {
+    std::optional<protocol::Commit> request = rig_.reserve(key(number), size);
+    if (!request) {
+      return false;
+    }
+    request->pin = pin;
+    request->if_absent = true;
+    const auto done = std::get<protocol::WriteDone>(rig_.call(0, *request).value());
+    rig_.pass(10ms);
+    return done.outcomes.at(0) == protocol::WriteOutcome::kApplied ||
+           done.outcomes.at(0) == protocol::WriteOutcome::kAlreadyThere;
+  }
+
+  uint64_t save_more(uint64_t count, bool pin) {
+    uint64_t saved = 0;
+    for (; count > 0; --count) {
+      saved += save(++last_, pin) ? 1 : 0;
+    }
+    rig_.pass(2s);
+    return saved;
+  }
+
+  bool has(uint64_t number) {
+    const protocol::Read read{
+        .deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key(number)}};
+    return is_leased(std::get<protocol::ReadDone>(rig_.call(0, read).value()).results.at(0).status);
+  }
+
+  void expect_first(uint64_t count) {
+    for (uint64_t number = 1; number <= count; ++number) {
+      ASSERT_TRUE(has(number)) << number;
+    }
+  }
+
+  // As if the masters had restarted too.
+  void crash_all() {
+    for (const size_t host : {0, 1}) {
+      rig_.drive(host).label().master_runs = {protocol::MasterRun{1}};
+      rig_.restart(host, {});
+    }
+    rig_.pass(5s);
+  }
+
+  void reclaim_disks() {
+    ASSERT_TRUE(*rig_.owner(0).report(rig_.now()).awaits_order);
+    rig_.give({protocol::Action::kReclaimDisks});
+    rig_.pass(5s);
+  }
+
+  uint64_t copies_of(size_t host) {
+    return rig_.master().status(rig_.now()).owners.at(host).copies;
+  }
+
+  Rig rig_;
+  uint64_t last_ = 0;
+};
+
+TEST_F(DurablePins, KeepTheirRoomInThePoolUntilTheyAreLoaded) {
+  const uint64_t old = save_more(kInAPool * 5 / 8, /*pin=*/true);
+  crash_all();
+  EXPECT_GT(save_more(old, /*pin=*/true), kInAPool / 4);
+  reclaim_disks();
+  expect_first(old);
+}
+
+TEST_F(DurablePins, KeepItThoughTheyWereWrittenUnpinned) {
+  const uint64_t old = save_more(kInAPool * 5 / 8, /*pin=*/false);
+  last_ = 0;
+  ASSERT_EQ(save_more(old, /*pin=*/true), old);
+  crash_all();
+  save_more(old, /*pin=*/true);
+  reclaim_disks();
+  expect_first(old);
+}
+
+TEST_F(DurablePins, AreWrittenToAFullDiskThatAwaitsTheOrder) {
+  save_more(kOnADisk + 8, /*pin=*/false);
+  const uint64_t newest = last_;
+  crash_all();
+  ASSERT_EQ(save_more(32, /*pin=*/true), 32);
+  for (uint64_t pin = newest + 1; pin <= last_; ++pin) {
+    EXPECT_TRUE(rig_.drive(0).row_of(key(pin)) && rig_.drive(1).row_of(key(pin)));
+  }
+  EXPECT_GT(rig_.drive(0).rows().size(), kOnADisk - 8) << "no more give way than must";
+  reclaim_disks();
+  EXPECT_TRUE(has(newest));
+}
+
+TEST_F(DurablePins, DoNotGiveWayThereThoughTheirRowsAreUnmarked) {
+  save_more(kOnADisk - 16, /*pin=*/false);
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_holding_writes(true);
+  }
+  ASSERT_TRUE(save(1, /*pin=*/true));
+  crash_all();
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_holding_writes(false);
+    ASSERT_FALSE(rig_.drive(host).row_of(key(1))->is_pinned);
+  }
+  save_more(32, /*pin=*/true);
+  reclaim_disks();
+  EXPECT_TRUE(has(1));
+}
+
+class DurablePinsInKeptPools : public DurablePins {
+ protected:
+  DurablePinsInKeptPools() : DurablePins(2, /*has_keepers=*/true) {}
+};
+
+TEST_F(DurablePinsInKeptPools, TakeTheirRoomOnlyOnce) {
+  save_more(kInAPool * 5 / 8, /*pin=*/true);
+  rig_.hold_checks(true);
+  crash_all();
+  EXPECT_EQ(save_more(kInAPool / 8, /*pin=*/true), kInAPool / 8);
+  rig_.hold_checks(false);
+  rig_.pass(2s);
+  EXPECT_EQ(save_more(kInAPool / 8, /*pin=*/true), kInAPool / 8);
+}
+
+class MovingPins : public DurablePins {
+ protected:
+  MovingPins() : DurablePins(3) {
+    save_more(16, /*pin=*/true);
+    held_ = copies_of(0);
+    hold_syncs(true);
+    rig_.owner(0).leave();
+    rig_.pass(2s);
+  }
+
+  void hold_syncs(bool holds) {
+    rig_.drive(1).set_holding_syncs(holds);
+    rig_.drive(2).set_holding_syncs(holds);
+  }
+
+  uint64_t pinned_bytes() { return rig_.owner(0).report(rig_.now()).pinned_bytes; }
+
+  uint64_t held_ = 0;
+};
+
+TEST_F(MovingPins, LeaveOneDiskOnlyOnceTheyAreDurableOnTheNext) {
+  EXPECT_EQ(copies_of(0), held_);
+  hold_syncs(false);
+  rig_.pass(100ms);
+  EXPECT_EQ(pinned_bytes(), 0);
+}
+
+TEST_F(MovingPins, DoNotWaitForGoodForSyncsThatHang) {
+  rig_.pass(5s);
+  EXPECT_EQ(pinned_bytes(), 0);
+}
+
+TEST_F(MovingPins, LeaveNoRowsIfTheyEndMeanwhile) {
+  for (uint64_t pin = 1; pin <= last_; ++pin) {
+    ASSERT_TRUE(rig_.call(1, protocol::Erase{{}, rig_.now() + 5s, {key(pin)}}));
+  }
+  hold_syncs(false);
+  rig_.pass(1s);
+  for (uint64_t pin = 1; pin <= last_; ++pin) {
+    EXPECT_FALSE(rig_.drive(1).row_of(key(pin)) || rig_.drive(2).row_of(key(pin)));
+  }
+}
+
+}  // namespace
+}  // namespace poolkv
