@@ -17,5 +17,5 @@
 
 A tester of these fixes found both.
 
-- **803.** A clean stop after `SOCKET.fresh` was made changes the folder, so the order was taken for an old one. The stop now touches the order afterwards, which 0.2's does not. The test is `test_the_next_start_is_fresh`.
+- **803.** A clean stop after `SOCKET.fresh` was made changes the folder, so the order was taken for an old one. The stop now leaves a dead socket and touches the order, which 0.2's does not. The test is `test_the_next_start_is_fresh`.
 - **804.** A start removed `SOCKET.hung` at once, so a second restart undid the fence after all. That was the third loss from a cure for a stall. So **owners no longer have a watchdog**, and the fixes of 770 and 773 have gone with it.

@@ -116,8 +116,13 @@ void remove_order_to_be_fresh(const Options& options) {
   unlink(order_to_be_fresh(options).c_str());
 }
 
+// It leaves a dead socket, as a crash does, since others may change the folder before the next
+// start.
 void renew_order_to_be_fresh(const Options& options) {
-  utimes(order_to_be_fresh(options).c_str(), nullptr);
+  if (const std::string order = order_to_be_fresh(options); access(order.c_str(), F_OK) == 0) {
+    mknod(options.socket.c_str(), S_IFSOCK | S_IRUSR | S_IWUSR, 0);
+    utimes(order.c_str(), nullptr);
+  }
 }
 
 }  // namespace poolkv::owner
