@@ -29,5 +29,6 @@ The median p99 is within the old range, and the worst is 12% above it. That is o
 - The first stop in a full fleet without disks or keepers evicts a pool's worth of copies. A stop whose pins cannot fit takes its whole timeout.
 - Older clients' puts take 12 to 53% longer, since the owner adds the second CRC. Clients of 0.1 have no local hits.
 - A queued put of 32 MiB holds an event loop up for 7 to 11 ms ([K15](bug-K15-a-call-that-misses-its-cancellation.md)). An engine's worker hashes its libraries for about 8 s as it starts.
+- A pin's repair waits for a write and a sync. The root commits two entries a second while disks are written.
 - Engines' caches start cold, and some of their settings are refused.
 - Everything new on the wire and on masters' disks is format 12.
