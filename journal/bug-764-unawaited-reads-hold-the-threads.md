@@ -10,4 +10,4 @@
 
 **What stays.** Nothing.
 
-**The test.** `test_prefetches_of_local_hits_cost_no_other_call_its_time`
+**The test.** `test_prefetches_cost_no_other_call_its_time` counts the threads' sleeps. At first it had a limit of 15 s, which busy cores could use up.

@@ -2,7 +2,7 @@
 
 Such a read leaves its buffers alone. But a caller that has seen a cancellation may reuse them, and
 then await it to tidy up. asyncio has no callback that is sure to come before that, so such a task
-gets a `cancel` of its own, and its loop a `create_task`.
+gets a `cancel` of its own, and its loop a `call_soon`.
 """
 
 from __future__ import annotations
@@ -10,8 +10,9 @@ from __future__ import annotations
 import asyncio
 import gc
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from inspect import CORO_CREATED, getcoroutinestate
+from itertools import compress
 from operator import length_hint
 from types import CellType, CoroutineType
 from typing import Any
@@ -21,7 +22,7 @@ from poolkv._core import Pending
 
 _CARRIERS = (CoroutineType, CellType, tuple, list, set, frozenset, dict, deque)
 _MOST_STEPS = 4  # From a task's coroutine to a call. Its arguments may lead to the whole heap.
-_MOST_ITEMS = 4096  # At each of those steps, beyond a few for each read.
+_MOST_ITEMS = 4096  # At each of those steps, for each task. Tasks share the search of the rest.
 
 
 class _Loan:
@@ -99,41 +100,89 @@ class _Holder:
 
 
 class _NewTasks:
-    """Stands in for a loop's `create_task`, so that each task is looked at once."""
+    """Stands in for a loop's `call_soon`. However a task is made, it asks that for a first step."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
-        self._create = loop.create_task
-        self._with_creators: list[tuple[asyncio.Task[Any], asyncio.Task[Any] | None]] = []
-        self._expect_one()
-        self._with_creators += (
-            (each, asyncio.current_task(loop)) for each in asyncio.all_tasks(loop)
-        )
+        self._call_soon = loop.call_soon
+        self._creators: dict[asyncio.Task[Any], asyncio.Task[Any] | None] = {}
+        for task in filter(_is_new_task, asyncio.all_tasks(loop)):
+            self._add(task)
 
-    def __call__(self, *args: Any, **kwargs: Any) -> asyncio.Task[Any]:
-        self._expect_one()
-        task = self._create(*args, **kwargs)
-        self._with_creators.append((task, asyncio.current_task(self._loop)))
-        return task
+    def __call__(self, callback: Any, *args: Any, context: Any = None) -> asyncio.Handle:
+        if _is_new_task(getattr(callback, "__self__", None)):
+            self._add(callback.__self__)
+        return self._call_soon(callback, *args, context=context)
 
     def hand_over(self) -> None:
         """Ties the reads to the new tasks that have been given them."""
-        new, self._with_creators = self._with_creators, []
-        for task, creator in new if _unawaited else ():
-            giver = creator and creator.cancel
-            for loan in {*_loans_of_new(task)}:
+        creators, self._creators = self._creators, {}
+        search = _Search()
+        # Reads that are tasks themselves come first, since they may leave nothing to search for.
+        for task in sorted(creators, key=lambda each: type(each.get_coro()) is not Pending):
+            creator = creators[task]
+            giver = creator.cancel if creator and isinstance(creator.cancel, _Holder) else None
+            may_have_reads = not creator or bool(giver and giver.loans)
+            for loan in search.loans_of(task, is_thorough=may_have_reads):
                 if not (isinstance(task.cancel, _Holder) and task.cancel in loan.holders):
-                    depth = loan.holders.get(giver, -1) if isinstance(giver, _Holder) else -1
-                    loan.tie_to(task, depth + 1)
+                    loan.tie_to(task, loan.holders.get(giver, -1) + 1 if giver else 0)
 
-    def _expect_one(self) -> None:
-        if not self._with_creators:
-            self._loop.call_soon(self.hand_over)  # And so before its first step.
+    def _add(self, task: asyncio.Task[Any]) -> None:
+        if not self._creators:
+            self._call_soon(self.hand_over)  # And so before its first step.
+        self._creators.setdefault(task, asyncio.current_task(self._loop))
+
+
+class _Search:
+    """Finds the reads in the arguments of one turn's new tasks."""
+
+    def __init__(self) -> None:
+        self._in_large: dict[tuple[int, int], set[int]] = {}  # By identity and steps left.
+
+    def loans_of(self, task: asyncio.Task[Any], is_thorough: bool) -> Iterator[_Loan]:
+        calls: set[int] = set()
+        held: list[object] = [task.get_coro()] if _unawaited and _is_new_task(task) else []
+        steps_left = _MOST_STEPS
+        while (carriers := _sift(held, calls)) and steps_left:
+            held, room = [], _MOST_ITEMS
+            for each in sorted(carriers, key=length_hint):
+                if (room := room - length_hint(each)) >= 0:
+                    held += gc.get_referents(each)
+                elif is_thorough or length_hint(each) <= 4 * len(_unawaited):
+                    calls |= self._calls_in_large(each, steps_left)
+            steps_left -= 1
+        return filter(None, map(_unawaited.get, calls))
+
+    def _calls_in_large(self, carrier: object, steps: int) -> set[int]:
+        if (key := (id(carrier), steps)) not in self._in_large:
+            calls = self._in_large[key] = set()
+            carriers = [carrier]
+            for _ in range(steps):
+                carriers = _sift(gc.get_referents(*carriers), calls)
+        return self._in_large[key]
+
+
+def _sift(held: list[object], calls: set[int]) -> list[object]:
+    """Gives the carriers among them, and adds the unawaited reads' identities to `calls`."""
+    kinds = {each for each in {*map(type, held)} if issubclass(each, (Pending, _CARRIERS))}
+    if not kinds:
+        return []
+    found = {id(each): each for each in compress(held, map(kinds.__contains__, map(type, held)))}
+    calls.update(filter(_unawaited.__contains__, found))
+    return [each for each in found.values() if type(each) is not Pending]
+
+
+def _is_new_task(candidate: Any) -> bool:
+    """A task that is implemented in Python is no `asyncio.Task`."""
+    if not hasattr(type(candidate), "get_coro") or candidate.done():
+        return False
+    coroutine = candidate.get_coro()
+    return not isinstance(coroutine, CoroutineType) or getcoroutinestate(coroutine) == CORO_CREATED
 
 
 def _new_tasks_of(loop: Any) -> _NewTasks:
     if not hasattr(loop, "_poolkv_new_tasks"):
-        loop.create_task = loop._poolkv_new_tasks = _NewTasks(loop)
+        loop.call_soon = loop._poolkv_new_tasks = _NewTasks(loop)
     new_tasks: _NewTasks = loop._poolkv_new_tasks
     return new_tasks
 
@@ -154,25 +203,6 @@ def on_awaited(pending: Pending[Any]) -> None:
         for holder in loan.holders:
             holder.has_awaited |= holder.task() is asyncio.current_task()
         loan.untie()
-
-
-def _loans_of_new(task: asyncio.Task[Any]) -> Iterator[_Loan]:
-    coroutine = task.get_coro()
-    if isinstance(coroutine, CoroutineType) and getcoroutinestate(coroutine) != CORO_CREATED:
-        return
-    held: dict[int, object] = {id(coroutine): coroutine}
-    for steps_left in range(_MOST_STEPS, -1, -1):
-        calls = (number for number, each in held.items() if type(each) is Pending)
-        yield from filter(None, map(_unawaited.get, calls))
-        carriers = _smallest(each for each in held.values() if issubclass(type(each), _CARRIERS))
-        held = {id(each): each for each in gc.get_referents(*carriers)} if steps_left else {}
-
-
-def _smallest(carriers: Iterable[object]) -> Iterator[object]:
-    room = _MOST_ITEMS + 4 * len(_unawaited)
-    for each in sorted(carriers, key=length_hint):
-        if (room := room - length_hint(each)) >= 0:
-            yield each
 
 
 def _call_first(task: asyncio.Task[Any], callback: Callable[[asyncio.Future[Any]], None]) -> None:

@@ -1,10 +1,11 @@
 """A cancellation may never reach a call, though the caller sees it and reuses the buffers."""
 
 import asyncio
+import gc
 import mmap
 import select
 import time
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -68,21 +69,40 @@ async def through_an_attribute(make):
     async def helper(job):
         await never_getting_to(job.calls)
 
-    task = asyncio.create_task(helper(SimpleNamespace(calls=make())))
+    await cancelled_soon(asyncio.create_task(helper(SimpleNamespace(calls=make()))))
+
+
+async def cancelled_soon(task):
     asyncio.get_running_loop().call_later(0.01, task.cancel)
     await task
 
 
 async def in_a_bare_task(make):
-    task = asyncio.Task(never_getting_to(make()))
-    asyncio.get_running_loop().call_later(0.01, task.cancel)
-    await task
+    await cancelled_soon(asyncio.Task(never_getting_to(make())))
+
+
+async def in_a_bare_task_later(make):
+    calls = make()
+    await asyncio.sleep(0.01)
+    await in_a_bare_task(lambda: calls)
+
+
+async def by_a_create_task_that_was_bound_early(make):
+    create_task = asyncio.get_running_loop().create_task
+    await cancelled_soon(create_task(never_getting_to(make())))
 
 
 async def in_a_huge_list(make):
-    task = asyncio.create_task(never_getting_to(make() * 10_000))
-    asyncio.get_running_loop().call_later(0.01, task.cancel)
-    await task
+    await cancelled_soon(asyncio.create_task(never_getting_to(make() * 10_000)))
+
+
+async def taken_out_of_a_huge_table(make):
+    async def helper(table):
+        await never_getting_to(table.pop("calls"))
+
+    table = {number: [number] for number in range(10_000)} | {"calls": make()}
+    _sharer = asyncio.gather(asyncio.sleep(0, table))
+    await cancelled_soon(asyncio.create_task(helper(table)))
 
 
 async def through_a_queue(make):
@@ -92,8 +112,7 @@ async def through_a_queue(make):
     task = asyncio.create_task(consumer(jobs := asyncio.Queue()))
     await asyncio.sleep(0)
     jobs.put_nowait(make())
-    asyncio.get_running_loop().call_later(0.01, task.cancel)
-    await task
+    await cancelled_soon(task)
 
 
 async def beside_an_onlooker(make):
@@ -125,8 +144,13 @@ END_THEM = [
     after_a_ctrl_c,
     handed_on_later,
     beside_an_onlooker,
+    in_a_bare_task,
+    in_a_bare_task_later,
+    by_a_create_task_that_was_bound_early,
+    in_a_huge_list,
+    taken_out_of_a_huge_table,
 ]
-LEAVE_THEM_UNAWAITED = [through_an_attribute, through_a_queue, in_a_bare_task, in_a_huge_list]
+LEAVE_THEM_UNAWAITED = [through_an_attribute, through_a_queue]
 LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout]
 
 
@@ -214,6 +238,37 @@ def test_a_read_leaves_reused_buffers_alone(
     cancel_and_reuse(cancelled, get_behind_a_miss, tidies_up)
     with promise():
         assert [*buffers.values()] == [b"later"] * len(buffers)
+
+
+@pytest.mark.parametrize("is_bound_early", [False, True])
+def test_the_reads_of_tasks_that_are_awaited_in_turn_end_before_the_loop_has_another_turn(
+    cluster, store, elsewhere, buffers, is_bound_early
+):
+    assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
+
+    async def cancel_and_reuse(queue):
+        with cluster.owners[0].paused():
+            calls = [get_behind_a_miss(queue, *item) for item in buffers.items()]
+            tasks = [asyncio.create_task(never_getting_to([call])) for call in calls]
+            early = [task.cancel for task in tasks]  # As for `call_later`.
+            await asyncio.sleep(0.01)
+            for cancel in early if is_bound_early else [task.cancel for task in tasks]:
+                cancel()
+            for task in tasks:
+                with suppress(asyncio.CancelledError):
+                    await task
+            for buffer in buffers.values():
+                buffer[:] = b"later"
+
+        def have_all_ended():
+            queue.drain()  # It fills the buffers of any read that has not been cancelled.
+            return all(call.done() for call in calls)
+
+        wait_until(have_all_ended, "they end")
+
+    with store.queue() as queue:
+        asyncio.run(cancel_and_reuse(queue))
+    assert [*buffers.values()] == [b"later"] * len(buffers)
 
 
 def test_a_shielded_task_finishes_the_reads_that_it_was_given(elsewhere, buffers, cancel_and_reuse):
@@ -348,17 +403,55 @@ def test_a_burst_of_calls_does_not_freeze_the_loop(store, key, wrap):
     assert time.thread_time() - began < 1, "it has outlasted the calls' timeout"
 
 
-def test_prefetches_of_local_hits_cost_no_other_call_its_time(store, key):
-    store.put(key, b"value", timeout=PATIENCE)
+def test_a_huge_table_is_searched_once_and_only_for_a_task_that_has_reads(store, key, monkeypatch):
+    server = SimpleNamespace(table=dict.fromkeys(range(10_000)))
+    searched, get_referents = [], gc.get_referents
+
+    def counting(*carriers):
+        searched.extend(each for each in carriers if each is server.table)
+        return get_referents(*carriers)
+
+    async def share_it():
+        await asyncio.gather(*(asyncio.sleep(0, server.table) for _ in range(100)))
+
+    async def prefetch(queue):
+        awaited = get_behind_a_miss(queue, key, bytearray(5))
+        await asyncio.gather(asyncio.sleep(0, server.table), awaited)
+        pending = get_behind_a_miss(queue, key, bytearray(5))
+        await asyncio.create_task(share_it())
+        assert not searched
+        await share_it()
+        assert len(searched) == 1
+        await pending
+
+    monkeypatch.setattr(gc, "get_referents", counting)
+    with store.queue() as queue:
+        asyncio.run(prefetch(queue))
+
+
+def sleeps_by_thread():
+    sleeps = Counter()
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(OSError):  # It may be ending as we look.
+            status = (thread / "status").read_text().split()
+            sleeps[thread] = int(status[status.index("voluntary_ctxt_switches:") + 1])
+    return sleeps
+
+
+def test_prefetches_cost_no_other_call_its_time(store, key):
+    """Each wait for an `await` puts the queue's thread to sleep. Busy cores only preempt it."""
+    others = sleeps_by_thread()
 
     async def put_behind_prefetches(queue):
-        for _ in range(10_000):
-            queue.get_many_into([key], [bytearray(5)], PATIENCE)
-        return await queue.put_many([f"{key}/new"], [b"value"], timeout=15)
+        for _ in range(2000):
+            queue.get_many_into([], [], PATIENCE)  # It has nothing else to wait for.
+        before = sleeps_by_thread()
+        assert await queue.put_many([key], [b"value"], timeout=PATIENCE) == [None]
+        return sleeps_by_thread() - before
 
     with store.queue(max_threads=1) as queue:
-        results = asyncio.run(put_behind_prefetches(queue))
-    assert results == [None]
+        sleeps = asyncio.run(put_behind_prefetches(queue))
+    assert sum(sleeps[thread] for thread in sleeps.keys() - others) < 1000
 
 
 def resident_bytes():
