@@ -4,14 +4,15 @@
 
 `poolkv-bench replay --workload chat`, on an idle machine of 32 cores, three runs of each commit in turn. Every byte was right.
 
-| | 77d5f522 | c822e961 |
+| | 77d5f522 | 205cfc10 |
 |---|---|---|
-| A restore's p99, in ms | 7.03, 6.44, 7.19 | 6.08, 6.57, 8.08 |
-| Its p50 | 1.45, 1.27, 1.34 | 1.36, 1.30, 1.38 |
-| A save's p99 | 20.5, 19.2, 18.5 | 18.0, 18.4, 20.8 |
-| Core-seconds | 20.9, 19.6, 19.5 | 20.1, 18.7, 20.7 |
+| A restore's p99, in ms | 5.65, 5.59, 6.08 | 5.98, 5.88, 5.91 |
+| Its p50 | 1.19, 1.13, 1.15 | 1.12, 1.25, 1.18 |
+| The slowest of its 550 | 9.8, 9.6, 9.5 | 10.6, 11.6, 17.3 |
+| A save's p99 | 19.6, 17.2, 18.7 | 15.3, 18.3, 18.7 |
+| Core-seconds | 17.7, 16.6, 17.1 | 17.2, 17.8, 17.9 |
 
-The median p99 is within the old range, and the worst is 12% above it. That is over loopback, where nothing is encrypted. The traces, disks, links between machines and engines were not timed.
+The p99 is within the old range, though its median is 5% higher. The slowest restore was slower in each run, and the cores worked 4% longer. That is over loopback, where nothing is encrypted. The traces, disks, links between machines and engines were not timed.
 
 ## Availability and formats
 
