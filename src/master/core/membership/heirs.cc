@@ -55,10 +55,9 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   }
 }
 
-// Nobody waits for an owner that was to go for good, unless it has said that it returns.
+// Nobody waits for an owner that was to go for good, unless a restart cancels that.
 Roster::Pool pool_in_roster(const protocol::Member& member) {
-  if (member.pool->id == PoolId{} ||
-      (member.leaving && !member.pool->is_restarting && !member.pool->is_shutting_down)) {
+  if (member.pool->id == PoolId{} || (member.leaving && !member.pool->is_restarting)) {
     return Roster::Pool::kNotKept;
   }
   return member.pool->is_restarting || member.pool->is_shutting_down
