@@ -147,12 +147,16 @@ class Server:
             (reply["usage"]["prompt_tokens_details"] or {}).get("cached_tokens", 0),
         )
 
-    def finish_saves_and_forget(self) -> None:
-        """A reset waits for the saves, and succeeds once no request holds a page."""
+    def forget(self) -> None:
+        """A reset waits for the saves, but not for transfers that have stalled."""
         wait_until(
             lambda: json.loads(self.call("/reset_prefix_cache", {}))["success"],
-            "the server holds no page",
+            "no request holds a page",
         )
+
+    def finish_saves_and_forget(self) -> None:
+        self.forget()
+        wait_until(lambda: self.metric("kv_cache_usage_perc") == 0, "the server holds no page")
 
     def take_saved(self) -> list[tuple[bytes, int]]:
         """The key and the size of each value that a rank has saved since the last call."""

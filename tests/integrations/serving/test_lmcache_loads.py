@@ -97,7 +97,7 @@ def test_a_reset_does_not_wait_for_a_load_that_was_given_up(servers, model, lmca
         store(server, tokens)
         with loading(server, tokens, then="finish_load") as (_, answer):
             answer.result(REQUEST_PATIENCE)
-            server.finish_saves_and_forget()
+            server.forget()
             server.call("/pause?clear_cache=true", {})
             server.call("/resume", {})
             server.complete(other, 1)

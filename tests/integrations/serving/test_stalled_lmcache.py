@@ -57,7 +57,7 @@ def stalled(cluster, tmp_path):
 
 def test_pages_are_not_reused_while_it_may_still_copy_them(cluster, stalled):
     server, lmcache, computed = stalled
-    server.finish_saves_and_forget()  # Neither this nor a pause waits for it.
+    server.forget()  # Neither this nor a pause waits for it.
     server.call("/pause?clear_cache=true", {})
     server.call("/resume", {})
     for index in range(4):
