@@ -38,6 +38,8 @@ def test_hosts_power_off_beside_an_undecided_put(start_cluster: Start, puts_late
         for owner in fleet.owners:
             if owner.is_running():
                 owner.kill()
+            else:
+                owner.exit_status()
     assert not any(owner.exit_status() for owner in fleet.owners)
     boot(fleet.masters + fleet.owners)
     assert contents(fleet.owners[0], ["key"]) == {"key": b"value"}
