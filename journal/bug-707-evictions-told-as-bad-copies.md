@@ -4,6 +4,8 @@
 
 **The cause.** An owner whose disk has missed writes [gives up only its own copy](bug-K2-one-failing-disk.md) of a victim. An heir could not know how its predecessor's disk had fared, so it always did that until its first lap had ended.
 
-**The fix.** The kept table says whether the disk had kept up. The word lies in bytes that 0.2 never writes, so the layout is the same. An heir of 0.2 finds zero there, and is as careful as before. So is one whose predecessor had not ended its own first lap. A copy that is given up so is repaired, but no longer told as bad.
+**The fix.** The kept table says whether the disk had kept up. The word lies in bytes that 0.2 never writes, so the layout is the same. An heir of 0.2 finds zero there, and is as careful as before. So is one whose predecessor had not ended its own first lap.
 
 **The test.** `test_a_restart_causes_no_bad_copy_and_no_repair`.
+
+**What stays open** is that careful case, and victims that were saved while the disk opened. We tried to tell no event for such a copy. But a `save` may replace a value that lacks one, and nothing then said why: *ailing-disks* failed in 2 runs of 17. It needs an event of its own kind.

@@ -1,10 +1,14 @@
 """An heir with a sound disk evicts as its predecessor did (bug 707)."""
 
-from harness import KIB, MIB, PATIENCE, put_eventually
+import pytest
+
+from harness import KIB, MIB, PATIENCE, put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, start_with_disks
 
 
-def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start) -> None:
+@pytest.mark.parametrize("twice", [False, pytest.param(True, marks=known_bug(707, by_a_race=True))])
+def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start, twice: bool) -> None:
     fleet = start_with_disks(start_cluster, "256MiB", flags="--disk-write-limit 16KiB")
     owner, store = fleet.owners[0], fleet.connect(0)
     with fleet.following_events() as events:
@@ -13,9 +17,18 @@ def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start) -> Non
                 keys = [f"{lap} {batch} {number}" for number in range(256)]
                 store.put_many(keys, [bytes(4 * KIB)] * len(keys), timeout=PATIENCE)
             owner.stop_for_restart()
+            if twice:
+                with fleet.masters[0].paused():
+                    owner.restart()
+                    runs = 2 * lap + 1
+                    wait_until(
+                        lambda runs=runs: owner.log().count("started with") == runs, "it runs"
+                    )
+                    owner.crash()
             owner.restart()
             for number in range(8):
                 put_eventually(store, f"{lap} {number}", bytes(2 * MIB))
             fleet.tool("wait", owner.name)
         kinds = [event["event"] for event in events()]
-    assert set(kinds) - {"fence"} == {"eviction"}
+    with promise():
+        assert set(kinds) - {"fence"} == {"eviction"}
