@@ -13,3 +13,6 @@ Only a put's writer knows whether it pins, so that holds for all puts. The leade
 
 **The cost.** Until the last pin is loaded, puts are refused once pins take 31/32 of the pool. A pin that is deleted while its disk awaits `reclaim-disks` keeps its room until that order.
 Nothing can be kept for the pins of a disk that has not been read.
+
+**Still open,** each with a test in that file: the pins of an unread disk; values that 0.2 wrote before they were pinned, whose rows do not say so; and values that are pinned in memory
+through an owner that does not hold them, since their holders check nothing. No fix has been tried.

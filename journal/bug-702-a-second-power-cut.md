@@ -13,3 +13,5 @@ request from an heir too. Otherwise it would count as lost after the order.
 **The tests.** `test_pins_outlast_a_second_power_cut`, and `DurablePins.*`, which catch `yield-found-rows` and `spare-found-pins`.
 
 **The cost.** A lookup for each such victim. Unclaimed pins cannot move, so a large pin that finds no stretch between them is written only after the order.
+
+**Still open:** a second power cut loses such a pin, as `test_a_large_pin_outlasts_a_second_power_cut` shows. No fix has been tried.

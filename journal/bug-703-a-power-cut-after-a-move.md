@@ -13,3 +13,6 @@ The sync begins at once, and serves all pins that wait. To keep the old row for 
 
 **The cost.** A pin's repair takes a write and a sync longer. A target whose disk is missing, out of order or full of pins, or whose sync has taken 5 s, still takes the pin into memory alone,
 or no drain could end beside such a disk. Unpinned values move as before.
+
+**Still open:** that cost loses pins. Two sound owners stopped beside two whose disks could not be opened, and a power cut then took 38 pins that had been on both sound disks.
+`test_old_pins_outlast_a_move_to_owners_without_disks` shows it. The other kinds of target are known only by reading. No fix has been tried.

@@ -11,3 +11,5 @@
 **The test.** `ALargeValueOnAFullDisk.TakesNoPinsRowAtAStopBeforeItsNextIsDurable`.
 
 **The cost.** A sync or two more for each such value in a stop.
+
+**Still open:** the pin with no room for two rows. In `test_a_pin_that_is_in_the_way_outlasts_a_power_cut` an only owner loses one of 2.5 MiB, and keeps one of 64 KiB. No fix has been tried.

@@ -36,6 +36,9 @@ class DiskShim:
         assert fault is None or fault in FAULTS
         self._switch.write_text(fault or "")
 
+    def hold_syncs(self) -> None:
+        self._switch.write_text("unsynced")
+
     def track_witness_syncs(self) -> None:
         self._switch.write_text("volatile")
 

@@ -24,7 +24,7 @@ std::string current_fault() {
 }
 
 // Returns once the fault has done its waiting. There is none for other files.
-std::string suffer(int file) {
+std::string suffer(int file, bool is_sync = false) {
   std::error_code has_no_name;
   const auto path =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), has_no_name);
@@ -32,7 +32,7 @@ std::string suffer(int file) {
     return "";
   }
   std::string fault = current_fault();
-  for (; fault == "hung"; fault = current_fault()) {
+  for (; fault == "hung" || (is_sync && fault == "unsynced"); fault = current_fault()) {
     std::this_thread::sleep_for(20ms);
   }
   if (fault == "slow") {
@@ -88,5 +88,6 @@ extern "C" ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset
 
 extern "C" int fdatasync(int file) {
   copy_if_witness_file(file);
-  return suffer(file) == "failing" ? fail_with(EIO) : real<decltype(fdatasync)>("fdatasync")(file);
+  const std::string fault = suffer(file, /*is_sync=*/true);
+  return fault == "failing" ? fail_with(EIO) : real<decltype(fdatasync)>("fdatasync")(file);
 }

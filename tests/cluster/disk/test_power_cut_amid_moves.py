@@ -7,8 +7,11 @@ import struct
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import KIB, metric, payload, put_eventually, wait_until
-from reboots import Start, boot, contents, cut_power, start_with_disks
+from known_bugs import known_bug, promise
+from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 from volumes import thin_store
 
 PINS = {f"pin {number}": payload(number, 64 * KIB) for number in range(120)}
@@ -62,3 +65,31 @@ def test_old_pins_outlast_a_power_cut_during_a_shutdown(start_cluster: Start) ->
         for owner in fleet.owners:
             owner.kill()
     assert sum(found[key] != value for key, value in PINS.items()) == 0
+
+
+@pytest.mark.parametrize("disks_open", [True, pytest.param(False, marks=known_bug(703))])
+def test_old_pins_outlast_a_move_to_owners_without_disks(
+    start_cluster: Start, disks_open: bool
+) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", owners=4, flags="--drain-timeout 20s")
+    sound, targets = fleet.owners[:2], fleet.owners[2:]
+    shut_down(targets)
+    links = [] if disks_open else [owner.disk / "link" for owner in targets]
+    for link in links:
+        os.link(link.with_name("poolkv.index"), link)  # No owner opens such a file.
+    boot(targets)
+    fleet.tool("wait")
+    with sound[0].connect() as store:
+        for key, value in PINS.items():
+            put_eventually(store, key, value, pin=True)
+        names = {owner.name for owner in sound}
+        durable = [key for key in PINS if set(store.where(key).owners) == names]
+    assert durable
+    shut_down(sound)
+    cut_power(fleet, targets)
+    for link in links:
+        link.unlink()
+    boot(fleet.owners)
+    found = contents(sound[0], durable)
+    with promise():
+        assert [key for key in durable if found[key] != PINS[key]] == []

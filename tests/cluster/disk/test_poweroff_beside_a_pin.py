@@ -7,11 +7,10 @@ import time
 import pytest
 
 from harness import KIB, metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, shut_down
 
 
-@pytest.mark.parametrize("pin", [False, pytest.param(True, marks=known_bug(791))])
+@pytest.mark.parametrize("pin", [False, True])
 def test_a_host_with_a_bad_disk_powers_off_beside_a_pin(start_cluster: Start, pin: bool) -> None:
     flags = ("--shards", 2, "--disk", "512MiB", "--owner-flags=--drain-timeout 8s")
     fleet = start_cluster(masters=1, owners=2, pool_mib=256, flags=flags)
@@ -32,7 +31,6 @@ def test_a_host_with_a_bad_disk_powers_off_beside_a_pin(start_cluster: Start, pi
     shut_down([sound])
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        wait_until(lambda: not bad.is_running(), "it has gone", 25)
     finally:
         bad.kill()

@@ -90,9 +90,17 @@ void Shutdown::step(bool is_overdue) {
              context_.now >= next_closing_) {
     fleet_.bypass_disk(false);
   }
+  const bool can_close = fleet_.leaves_values_on_disk() && is_disk_ready && is_announced();
+  if (can_close && !are_pins_seen_to(is_overdue, does_nobody_take)) {
+    // Pins may use up the time for moves. So the read-backs, which follow, get as long again.
+    if (!is_overdue) {
+      const Time began = announced_by_ - kTimeToAnnounce;
+      until_ = context_.now + (context_.now - began);
+    }
+    return;
+  }
   if (fleet_.leaves_values_on_disk()
-          ? is_disk_ready && is_announced() && are_pins_seen_to(is_overdue, does_nobody_take) &&
-                (read_backs_.try_to_finish() || is_overdue)
+          ? can_close && (read_backs_.try_to_finish() || (is_overdue && context_.now >= until_))
           : drain_.may_go(is_overdue)) {
     close();
   }
