@@ -46,6 +46,15 @@ bool Copies::has_current_record(const DiskCopy& copy, Time since) const {
 }
 
 void Copies::apply_record_on_disk(const protocol::Record& record, bool granted) {
+  // A found row's value is older than any record that this run hears of. So it was overwritten, and
+  // must not keep its room in the pool until a claim, which may wait for an operator.
+  if (disk_.pins_in(DiskStage::kFound) > 0) {
+    for (const WriteId found : disk_.found_of(record.value.key)) {
+      if (found != record.value.id && disk_.reserved_for(found) > 0) {
+        disk_.end(found);
+      }
+    }
+  }
   if (DiskCopy* copy = disk_.find(record.value.id)) {
     const Epoch epoch = links_.epoch(context_.shard_of(record.value.key));
     disk_.apply_record(record, granted ? std::optional(epoch) : std::nullopt);

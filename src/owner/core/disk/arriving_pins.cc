@@ -22,6 +22,9 @@ void ArrivingPins::conclude(const Copy& copy) {
 }
 
 void ArrivingPins::poll() {
+  if (last_written_ == Time()) {
+    last_written_ = context_.now;  // The wait for the first write counts from the start.
+  }
   bool may_write = true;
   for (Arrival& arrival : std::exchange(arrivals_, {})) {
     if (advance(arrival, may_write)) {
@@ -41,9 +44,11 @@ bool ArrivingPins::awaits_sync() const {
 }
 
 bool ArrivingPins::can_count_on_disk() const {
-  return operations_.state() == protocol::DiskState::kOpening ||
-         (operations_.is_sound() && !operations_.unsynced().has_failed_latest_sync() &&
-          !operations_.is_sync_overdue());
+  if (operations_.state() == protocol::DiskState::kOpening) {
+    return context_.now < last_written_ + kLongestWaitForDurability;
+  }
+  return operations_.is_sound() && !operations_.unsynced().has_failed_latest_sync() &&
+         !operations_.is_sync_overdue();
 }
 
 bool ArrivingPins::advance(const Arrival& arrival, bool& may_write) {
