@@ -10,4 +10,4 @@
 
 **The test.** `test_a_retired_owner_takes_no_last_copy_along`.
 
-**The cost.** In a fleet's shutdown, an owner whose drain is stuck stays until the masters stop, or until a restart cancels its drain.
+**The cost.** In a fleet's shutdown, an owner whose drain is stuck stays until the masters stop, or until a restart cancels its drain. The fix of bug 723 now begins at `poolkv upgrade finish`.
