@@ -72,7 +72,7 @@ class Shutdown {
   Progress writing_;
   Progress moving_;
   absl::flat_hash_set<WriteId> evicted_;
-  Time until_;  // When the closing or the telling ends.
+  Time until_;  // When the read-backs, the closing or the telling end.
   bool is_all_on_disk_ = false;
   Time next_closing_;
   int failed_closings_ = 0;
