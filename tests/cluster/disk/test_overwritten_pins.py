@@ -41,7 +41,7 @@ def test_pins_can_be_put_again_after_a_power_cut(start_cluster: Start, ordered: 
     assert (pins, others) == (0, 0)
 
 
-@known_bug(812)
+@known_bug(812, by_a_race=True)
 def test_pins_that_end_unheard_leave_their_room(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "256MiB")
     store = fleet.connect(0)
