@@ -14,4 +14,3 @@
 
 **Still open.** An owner that hears no such record keeps the room until the order: if the pin is deleted, or put again on other owners, as is usual in a large fleet.
 `test_pins_that_end_unheard_leave_their_room` shows the first case. The cure is to look the rows up before refusing, as `FoundVictims` does. That has not been tried, for lack of time.
-On busy cores that test once passed, for a reason that is not traced, so its mark is not strict.

@@ -41,7 +41,7 @@ def test_pins_can_be_put_again_after_a_power_cut(start_cluster: Start, ordered: 
     assert (pins, others) == (0, 0)
 
 
-@known_bug(812, by_a_race=True)
+@known_bug(812)
 def test_pins_that_end_unheard_leave_their_room(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "256MiB")
     store = fleet.connect(0)
@@ -52,8 +52,9 @@ def test_pins_that_end_unheard_leave_their_room(start_cluster: Start) -> None:
     boot(fleet.masters + fleet.owners)
     await_call_for_order(fleet)
     put_eventually(store, "first", b"value")
-    for key in PINS:
+    for key in list(PINS)[1:]:  # With none left, the disks would be dropped without an order.
         store.delete(key, timeout=PATIENCE)
+    await_call_for_order(fleet)
 
     with promise():
         assert not any(is_refused(store, f"new {key}", value, True) for key, value in PINS.items())
