@@ -9,6 +9,6 @@
 **Test.** `AKillAtAnyInstructionOfASlideLeavesItsBlockWhole`.
 
 **A deleted socket.** A keeper makes it again within half a second. An owner that started before then found no keeper, and replaced the pool. To wait always would delay every start without a keeper, and an abstract socket does not reach from one pod to another.
-So a keeper now locks a byte of the socket's folder, and an owner that sees that lock waits for it, for up to 20 s. The test is `test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing`.
+So a keeper now locks a byte of the socket's folder, and an owner that sees that lock waits for it, and after 20 s [refuses to start](bug-875-a-keeper-out-of-reach.md). The test is `test_a_pool_outlasts_a_crash_while_its_keepers_socket_is_missing`.
 
-A keeper of 0.2 holds no lock. Whoever can read the folder can delay the start of an owner without a keeper by those 20 s. If the whole folder is deleted, the pool is not kept, as its metric says.
+A keeper of 0.2 holds no lock. If the whole folder is deleted, the pool is not kept, as its metric says.

@@ -38,22 +38,30 @@ bool is_own_or_roots(const Fd& socket) {
 
 Result<Deposit> Deposit::open(std::string path) {
   Deposit deposit(std::move(path));
-  if (const Result<> fetched = deposit.await_keeper() ? deposit.fetch() : Result<>(); !fetched) {
+  if (const Result<> reached = deposit.await_keeper(); !reached) {
+    return reached.error();
+  }
+  if (const Result<> fetched = deposit.has_keeper() ? deposit.fetch() : Result<>(); !fetched) {
     return fetched.error();
   }
   return deposit;
 }
 
-// Whoever can read the folder can feign a presence, so it only delays the start.
-bool Deposit::await_keeper() {
+// An owner that started beside a keeper which it cannot reach would replace that keeper's pool.
+Result<> Deposit::await_keeper() {
   const Time deadline = Clock::now() + kMillisecondsForAnswer * 1ms;
-  for (bool has_said = false; !connect() && is_present(path_) && Clock::now() < deadline;) {
+  for (bool has_said = false; !connect() && is_present(path_);) {
+    if (Clock::now() >= deadline) {
+      return Error{ErrorCode::kSystem,
+                   "a keeper holds its lock on the folder, but does not listen at " + path_ +
+                       ". Resume or kill that keeper, or give --keeper a path in another folder"};
+    }
     if (!std::exchange(has_said, true)) {
       spdlog::warn("waiting for the keeper, which runs but does not listen at {}", path_);
     }
     std::this_thread::sleep_for(10ms);
   }
-  return has_keeper();
+  return {};
 }
 
 bool Deposit::connect() {

@@ -38,7 +38,7 @@ class Deposit {
  private:
   explicit Deposit(std::string path) : path_(std::move(path)) {}
 
-  bool await_keeper();
+  Result<> await_keeper();
   bool connect();
   Result<> fetch();
   void send_all_again();
