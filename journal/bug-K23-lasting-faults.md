@@ -17,7 +17,7 @@ and would miss an owner that comes back on an old disk. `LongHistoryTest` has 8,
 
 **Nothing restarted a daemon that hung.** systemd's watchdog and a liveness probe cannot tell a hang from a pause, which they would turn into [a roll call](bug-543-a-needed-master-goes-in-a-pause.md), and
 [a stranger can fail a probe](bug-48-strangers-fail-probes.md). A thread in the daemon can tell, since it counts only its own turns. After `--hang-timeout`, a minute, without a turn of the main thread it ends the process with status 1,
-which the units and the kubelet answer with a restart. Only masters have it. For owners it [lost values in three ways](bugs-770-773-flaws-of-the-watchdog-and-the-records.md), so we took it out, and that case is **open**.
+which the units and the kubelet answer with a restart. Only masters have it. For owners it lost values in three ways ([770](bug-770-a-watchdog-beside-a-restarted-keeper.md), [773](bug-773-a-watchdog-undoes-a-fence.md), [804](bug-804-a-second-restart-undoes-a-fence.md)), so we took it out, and that case is **open**.
 Only the main thread is watched, and a process that is stopped as a whole is left alone. The cost is a thread, and a roll call if most masters hang for a minute.
 The tests are in `test_hung_daemons.py`. They replace one that only looked for `WatchdogSec` and `livenessProbe`.
 
