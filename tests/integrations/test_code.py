@@ -69,3 +69,56 @@ def test_a_loaded_library_that_no_distribution_lists_is_covered(tmp_path):
     files = _ENGINE | {"engine/__init__.py": "import edited"}
     first, second = ({"edited.py": f"def f():\n    import torch\nscale = {n}"} for n in (1, 2))
     assert digest_of(tmp_path / "a", files | first) != digest_of(tmp_path / "b", files | second)
+
+
+_FINDER = """
+import importlib.util, os, sys
+class Finder:
+    def find_spec(name, path=None, target=None):
+        if name == "edited":
+            return importlib.util.spec_from_file_location(
+                name, "src/edited/__init__.py", submodule_search_locations={folders}
+            )
+sys.meta_path.insert(0, Finder)
+"""
+_WAYS_TO_A_LIBRARY = {
+    "a .pth file": {
+        "engine/__init__.py": "import site; site.addsitedir('site')",
+        "site/kernels.pth": "../src",
+    },
+    "the launcher's own path": {"engine/__init__.py": "import sys; sys.path.insert(0, 'src')"},
+    "a finder, as Meson's": {"engine/__init__.py": _FINDER.format(folders=["nowhere"])},
+    "a finder beside built files, as scikit-build's": {
+        "engine/__init__.py": _FINDER.format(folders=["site/edited", "src/edited"]),
+        "site/edited/_C.so": "kernels",
+        "site/kernels-1.dist-info/RECORD": "edited/_C.so,,",
+        "edited-1.dist-info/METADATA": "Name: edited",
+    },
+}
+_LAZY_IMPORT = "def register():\n    import edited"
+
+
+def check_that_it_is_covered(folder, files, library):
+    first, second = ({library: f"import torch\nscale = {n}"} for n in (1, 2))
+    plain = digest_of(folder / "here", files | first)
+    assert digest_of(folder / "there", files | first) == plain
+    assert digest_of(folder / "edited", files | second) != plain
+
+
+@pytest.mark.parametrize("way", _WAYS_TO_A_LIBRARY)
+def test_an_editable_library_is_covered_before_it_is_imported(tmp_path, way):
+    files = _ENGINE | {"engine/lazy.py": _LAZY_IMPORT} | _WAYS_TO_A_LIBRARY[way]
+    check_that_it_is_covered(tmp_path, files, "src/edited/__init__.py")
+    assert digest_of(tmp_path / "a", files | _HARMLESS) == digest_of(tmp_path / "b", files)
+
+
+@pytest.mark.parametrize(
+    "reason",
+    [
+        {"engine/__init__.py": "import os, sys; sys.path.append(os.getcwd())"},  # As a .pth does.
+        _PLUGIN | {"patch.py": _LAZY_IMPORT},
+    ],
+)
+def test_so_is_one_beside_the_launcher_if_it_is_installed_or_a_plugins(tmp_path, reason):
+    files = _ENGINE | {"engine/lazy.py": _LAZY_IMPORT} | reason
+    check_that_it_is_covered(tmp_path, files, "edited.py")

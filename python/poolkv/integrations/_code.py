@@ -12,9 +12,12 @@ import sys
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache
+from importlib.machinery import PathFinder
 from importlib.metadata import distributions, entry_points
 from importlib.util import find_spec
+from itertools import filterfalse
 from pathlib import Path
 
 from poolkv.integrations._cache import fingerprint
@@ -62,12 +65,9 @@ def digest_code(engine: str, *plugin_groups: str) -> dict[str, str]:
     plugins = (each.module for group in plugin_groups for each in entry_points(group=group))
     packages = {engine, *(each.partition(".")[0] for each in plugins if each in sys.modules)}
     packages.discard("poolkv")
-    imported = {each for package in packages for each in imports_of(package)}
-    libraries = {
-        *filter(
-            _may_compute_pages, (imported & _installed_packages().union([*sys.modules])) - packages
-        )
-    }
+    of_plugins = (each for plugin in packages - {engine} for each in imports_of(plugin))
+    imported = {*filterfalse(_is_stray, imports_of(engine)), *of_plugins}
+    libraries = {*filter(_may_compute_pages, imported - packages)}
     named_packages.update([engine, *libraries & imports_of(engine)])
     return {name: _digest_package(name, name in libraries) for name in packages | libraries}
 
@@ -105,6 +105,31 @@ def imports_of(package: str) -> frozenset[str]:
     )
 
 
+def _is_stray(package: str) -> bool:
+    """An engine's source has so many names that a script beside the launcher may bear one."""
+    if package in sys.modules or package in _installed_packages():
+        return False
+    finders = (each for each in sys.meta_path if each is not PathFinder)
+    with suppress(ImportError):  # Some finders forbid a name.
+        if any(each.find_spec(package, None) for each in finders):
+            return False
+    return not PathFinder.find_spec(package, _path_without_launcher())
+
+
+def _path_without_launcher() -> list[str]:
+    """Its folder stays if something else has put it there too, as an editable install may."""
+    path = [*map(os.path.realpath, sys.path)]
+    scripts = [] if getattr(sys.modules["__main__"], "__spec__", None) else sys.argv[:1]  # Not -m.
+    for folder in [
+        *(str(Path(each).resolve().parent) for each in scripts if each),
+        str(Path.cwd()),
+    ]:
+        if folder in path and not sys.flags.safe_path:
+            path.remove(folder)
+            break
+    return path
+
+
 def _may_compute_pages(package: str) -> bool:
     if package in sys.stdlib_module_names or package in _HARMLESS_LIBRARIES:
         return False
@@ -135,16 +160,14 @@ def digest_module(name: str) -> str:
 @cache
 def _digest_package(name: str, is_library: bool) -> str:
     files = _files_of(name)
-    # Some libraries build kernels into their own folders, as each is first needed.
-    if is_library and (installed := files.keys() & _installed_beside(files)):
-        files = {each: files[each] for each in installed}
+    if is_library:
+        files = _without_built_files(files)
     with ThreadPoolExecutor(_HASHING_THREADS) as threads:
         return fingerprint(dict(zip(files, threads.map(_digest_file, files.values()), strict=True)))
 
 
 @cache
 def _installed_packages() -> frozenset[str]:
-    """Not a script that merely lies beside the launcher."""
     files = (each for folder in sys.path for each in _installed_in(folder))
     listed = (
         each.read_text("top_level.txt") or str(each.name).lower().replace("-", "_")
@@ -155,9 +178,15 @@ def _installed_packages() -> frozenset[str]:
     )
 
 
-def _installed_beside(files: dict[str, Path]) -> set[str]:
-    roots = {str(file).removesuffix(name) for name, file in files.items()}
-    return set().union(*map(_installed_in, roots))
+def _without_built_files(files: dict[str, Path]) -> dict[str, Path]:
+    """Some libraries build kernels into their own folders, as each is first needed.
+
+    No distribution lists an editable library's source, so all of such a folder counts.
+    """
+    roots = {name: str(file).removesuffix(name) for name, file in files.items()}
+    listed = {name for name, root in roots.items() if name in _installed_in(root)}
+    installs = {roots[name] for name in listed}
+    return {name: files[name] for name in files if name in listed or roots[name] not in installs}
 
 
 @cache
@@ -173,11 +202,17 @@ def _files_of(package: str) -> dict[str, Path]:
         spec = find_spec(package)
     except (ImportError, ValueError):  # An engine's stand-in for one that is missing.
         return {}
-    if spec and spec.origin and spec.submodule_search_locations is None:
-        return {file.name: file for file in [Path(spec.origin)] if file.is_file()}
+    if not spec:
+        return {}
+    origins = [Path(spec.origin)] if spec.origin and Path(spec.origin).is_file() else []
+    if spec.submodule_search_locations is None:
+        return {file.name: file for file in origins}
+    # An editable install's finder need not name the folder of the source.
+    folders = [*map(Path, spec.submodule_search_locations)]
+    folders += [each.parent for each in origins if each.stem == "__init__"]
     return {
         str(file.relative_to(folder.parent)): file
-        for folder in map(Path, (spec and spec.submodule_search_locations) or ())
+        for folder in dict.fromkeys(folders)
         for file in folder.rglob("*")
         if file.suffix in _SUFFIXES and file.is_file()
     }
