@@ -21,13 +21,12 @@ class Call {
   // Gives the caller's buffers back, and makes the result a Python object.
   virtual void settle() = 0;
 
-  virtual bool waits_to_be_asked() const { return false; }
-  // Whoever awaits it will interrupt it at a cancellation.
-  virtual void on_awaited() {}
-  // Once it can no longer touch the caller's buffers.
-  virtual void on_interrupted() { return_buffers(); }
-  // Fills the caller's buffers, if it has ended and has yet to.
-  virtual void deliver() {}
+  void keep_with_buffers(nb::object object) {
+    loans_.push_back(std::make_shared<nb::object>(std::move(object)));
+  }
+
+  // Once it can no longer touch them.
+  void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
 
   bool is_settled() const { return result_.is_valid(); }
 
@@ -40,8 +39,6 @@ class Call {
   }
 
  protected:
-  void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
-
   nb::object result_;
 
  private:

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 
-#include "binding/guarded_read.h"
 #include "binding/memoryviews.h"
 #include "binding/slot.h"
+#include "binding/spare_buffers.h"
+#include "client/errors.h"
 
 namespace poolkv::python {
 namespace {
@@ -42,15 +43,12 @@ nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Second
   KeyList list(keys);
   Loans loans;
   auto lent = borrow_values<MutableByteSpan>(buffers, list, "buffers", loans);
-  if (self.may_miss_cancellation()) {
-    return self.start(std::make_shared<GuardedRead<method>>(self.client(), std::move(list),
-                                                            std::move(lent), std::move(loans)),
-                      to_timeout(seconds));
-  }
   auto work = [list = std::move(list), lent = std::move(lent)](Client& client, Timeout timeout) {
     return (client.*method)(list.keys(), lent, timeout);
   };
-  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
+  nb::object call = self.call(to_timeout(seconds), std::move(work), std::move(loans));
+  self.end_with_its_tasks(call);
+  return call;
 }
 
 std::optional<BufferList<ByteSpan>> take_values(const Calls& self, nb::handle values,

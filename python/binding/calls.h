@@ -24,11 +24,14 @@ class Calls {
   // Raises once this is closed.
   Client& client();
 
-  virtual nb::object start(std::shared_ptr<Call> call, Timeout timeout) = 0;
   // Whether the caller may see a cancellation of which a call that is made now would not hear.
   virtual bool may_miss_cancellation() const { return false; }
+  // For a read that has just been made, and that would otherwise go on filling its buffers.
+  virtual void end_with_its_tasks(nb::handle /*pending*/) {}
 
  private:
+  virtual nb::object start(std::shared_ptr<Call> call, Timeout timeout) = 0;
+
   std::optional<Client> client_;
 };
 

@@ -50,7 +50,7 @@ class PyQueue final : public Calls {
     return nb::int_(duplicate);
   }
 
-  std::vector<Ticket> drain(bool delivers) {
+  std::vector<Ticket> drain() {
     std::vector<Ticket> tickets = queue().drain();
     // All are taken first: giving a buffer back can let another thread in, which may close this.
     Running completed;
@@ -59,27 +59,16 @@ class PyQueue final : public Calls {
     }
     for (const auto& [ticket, call] : completed) {
       call->settle();
-      if (delivers) {
-        call->deliver();
-      }
     }
     return tickets;
   }
 
-  // Not after `close`, which has given all buffers back.
-  void deliver(Call& call) {
-    if (queue_) {
-      call.deliver();
-    } else {
-      call.on_interrupted();
-    }
-  }
-
-  void interrupt(Ticket ticket, Call& call) {
-    if (queue_) {
+  void interrupt(Ticket ticket) {
+    if (const auto found = running_.find(ticket); found != running_.end()) {
+      const std::shared_ptr<Call> call = found->second;  // Another thread may drain it meanwhile.
       queue_->interrupt(ticket);
+      call->return_buffers();
     }
-    call.on_interrupted();
   }
 
   void close() override {
@@ -124,11 +113,14 @@ class PyQueue final : public Calls {
     const Ticket ticket =
         queue().post(timeout, [raw = call.get()](Timeout left) { raw->run(left); });
     running_.emplace(ticket, call);
-    nb::object pending = nb::cast(PyPending{nb::find(this), ticket, call});
-    if (call->waits_to_be_asked()) {
-      asyncio_support().attr("on_read_made")(pending);
+    return nb::cast(PyPending{nb::find(this), ticket, std::move(call)});
+  }
+
+  void end_with_its_tasks(nb::handle pending) override {
+    if (may_miss_cancellation()) {
+      nb::cast<PyPending&>(pending).call->keep_with_buffers(
+          asyncio_support().attr("on_read_made")(pending));
     }
-    return pending;
   }
 
   bool may_miss_cancellation() const override {
@@ -140,27 +132,15 @@ class PyQueue final : public Calls {
   std::optional<Queue> queue_;  // Destroyed first, which waits for the calls.
 };
 
-void deliver(const PyPending& pending) {
-  nb::cast<PyQueue&>(pending.queue).deliver(*pending.call);
-}
-
-bool is_done(const PyPending& pending) {
-  const bool is_settled = pending.call->is_settled();
-  if (is_settled) {
-    deliver(pending);
-  }
-  return is_settled;
-}
-
 nb::object result_of(const PyPending& pending) {
-  if (!is_done(pending)) {
+  if (!pending.call->is_settled()) {
     raise_invalid("this call is not done; await it, or wait for drain() to give its ticket");
   }
   return pending.call->result();
 }
 
 void interrupt(const PyPending& pending) {
-  nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket, *pending.call);
+  nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket);
 }
 
 }  // namespace
@@ -185,21 +165,20 @@ it is done.)")
           nb::arg("keys"), timeout_argument(), "The same as a Client's, for `async for`.")
       .def("fileno", &PyQueue::fileno, "Readable while `drain` has something to give.")
       .def("_duplicate_fileno", &PyQueue::duplicate_fileno)
-      .def("_drain_for_loop", [](PyQueue& self) { return self.drain(/*delivers=*/false); })
-      .def(
-          "drain", [](PyQueue& self) { return self.drain(/*delivers=*/true); },
-          "The tickets of the calls that have completed since the last time. Never waits.");
+      .def("_interrupt", &PyQueue::interrupt, nb::arg("ticket"))
+      .def("drain", &PyQueue::drain,
+           "The tickets of the calls that have completed since the last time. Never waits.");
 
   nb::class_<PyPending>(module, "Pending", nb::is_generic(), nb::is_weak_referenceable(),
                         "A call that a Queue has started.")
       .def_ro("queue", &PyPending::queue)
       .def_ro("ticket", &PyPending::ticket)
-      .def("done", &is_done, "Whether the queue has been drained of it.")
+      .def(
+          "done", [](const PyPending& self) { return self.call->is_settled(); },
+          "Whether the queue has been drained of it.")
       .def("result", &result_of, "Returns or raises what the blocking call would have.")
       .def("interrupt", &interrupt,
            "Makes the call end soon, as if its time had run out. Its buffers are yours at once.")
-      .def("_is_settled", [](const PyPending& self) { return self.call->is_settled(); })
-      .def("_on_awaited", [](const PyPending& self) { self.call->on_awaited(); })
       .def("__await__",
            [](nb::handle self) { return asyncio_support().attr("wait")(self).attr("__await__")(); })
       // With these it is a coroutine, so a task that is cancelled before it starts tells it so.

@@ -4,15 +4,38 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "binding/waiting.h"
+#include "client/deadline.h"
 
 namespace poolkv::python {
+namespace {
 
-template <class Span>
-SpareBuffers::SpareBuffers(const BufferList<Span>& lent) {
+// Memory of a call's own, to work on in place of its caller's. Pieces that overlap there do so
+// here. Only the pages that are written take room.
+class SpareBuffers {
+ public:
+  // Throws std::bad_alloc.
+  explicit SpareBuffers(const BufferList<ByteSpan>& lent);
+
+  MutableByteSpan in_place_of(ByteSpan piece) const;
+  // False if the time ran out first.
+  bool copy_from_lent(client::Deadline& deadline);
+
+ private:
+  struct Run {
+    size_t bytes = 0;
+    size_t offset = 0;
+  };
+
+  std::map<const std::byte*, Run> runs_;  // By where each begins in the caller's memory.
+  std::unique_ptr<std::byte[]> memory_;
+};
+
+SpareBuffers::SpareBuffers(const BufferList<ByteSpan>& lent) {
   std::vector<ByteSpan> pieces;
-  for (const std::vector<Span>& buffer : lent) {
+  for (const std::vector<ByteSpan>& buffer : lent) {
     pieces.insert(pieces.end(), buffer.begin(), buffer.end());
   }
   std::ranges::sort(pieces, {}, &ByteSpan::data);
@@ -34,8 +57,6 @@ SpareBuffers::SpareBuffers(const BufferList<Span>& lent) {
   }
 }
 
-template SpareBuffers::SpareBuffers(const BufferList<MutableByteSpan>&);
-
 MutableByteSpan SpareBuffers::in_place_of(ByteSpan piece) const {
   const auto& [start, run] = *std::prev(runs_.upper_bound(piece.data()));
   return {memory_.get() + run.offset + (piece.data() - start), piece.size()};
@@ -48,6 +69,8 @@ bool SpareBuffers::copy_from_lent(client::Deadline& deadline) {
     });
   });
 }
+
+}  // namespace
 
 std::optional<BufferList<ByteSpan>> copy_values(nb::handle values, const KeyList& keys,
                                                 const char* argument, Loans& loans,

@@ -40,7 +40,7 @@ class _Watcher:
             self.loop.add_reader(self._fd, self._drain, self._fd)
             self._is_reading = True
         # The queue may have been closed meanwhile, and have found no watcher to stop.
-        if pending._is_settled():
+        if pending.done():
             self.loop.call_soon(self.wake, [pending.ticket])
         return self._calls.setdefault(pending.ticket, (pending, []))[1]
 
@@ -58,11 +58,11 @@ class _Watcher:
 
     def _drain(self, fd: int) -> None:
         try:
-            self.wake(self._queue._drain_for_loop())
+            self.wake(self._queue.drain())
         except InvalidArgument:  # Another thread is closing the queue, and then stops this.
             self.loop.remove_reader(fd)
         except BaseException:  # The queue gives no ticket twice.
-            self.wake([ticket for ticket, (call, _) in self._calls.items() if call._is_settled()])
+            self.wake([ticket for ticket, (call, _) in self._calls.items() if call.done()])
             raise
 
     def wake(self, tickets: Iterable[int]) -> None:
@@ -95,7 +95,6 @@ def _watcher_of(queue: Queue) -> _Watcher:
 
 
 def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
-    pending._on_awaited()
     _unawaited.on_awaited(pending)
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
@@ -105,20 +104,21 @@ def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
 
 def abandon(pending: Pending[Any]) -> None:
     pending.interrupt()
-    if not pending._is_settled():
+    if not pending.done():
         # So that the views or slots that it still brings are released. Where there is no loop to
         # do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
             _watcher_of(pending.queue).watch(pending)
 
 
-def on_read_made(pending: Pending[Any]) -> None:
-    _unawaited.on_made(pending, abandon)
+def on_read_made(pending: Pending[Any]) -> object:
+    """The read keeps what this returns for as long as it has its buffers."""
+    return _unawaited.on_made(pending, abandon)
 
 
 async def wait(pending: Pending[T]) -> T:
     try:
-        if not pending._is_settled():
+        if not pending.done():
             await _completion(pending)
     except BaseException:
         abandon(pending)
@@ -142,7 +142,7 @@ async def blocks_of(opening: Pending[Stream]) -> AsyncGenerator[View, None]:
 
 def send(pending: Pending[Any]) -> Any:
     """One step of a Pending as a task's coroutine."""
-    if pending._is_settled():
+    if pending.done():
         raise StopIteration(pending.result())
     try:
         return next(_completion(pending).__await__())

@@ -1,8 +1,8 @@
 """Cancels a read with the tasks that have yet to await it: its maker, and those it is handed to.
 
-Such a read leaves its buffers alone. But a caller that has seen a cancellation may reuse them, and
-then await it to tidy up. asyncio has no callback that is sure to come before that, so such a task
-gets a `cancel` of its own, and its loop a `call_soon`.
+A read fills its buffers while it runs, and a caller that has seen a cancellation may reuse them.
+asyncio has no callback that is sure to come before that, so such a task gets a `cancel` of its own,
+and its loop a `call_soon`.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from itertools import compress
 from operator import length_hint
 from types import CellType, CoroutineType
 from typing import Any
-from weakref import WeakKeyDictionary, ref
+from weakref import WeakKeyDictionary, WeakSet, ref
 
 from poolkv._core import Pending
 
@@ -29,12 +29,15 @@ class _Loan:
     """A call that has its caller's buffers, and that nothing has awaited."""
 
     def __init__(self, pending: Pending[Any], abandon: Callable[[Pending[Any]], None]) -> None:
-        self.pending = ref(pending, lambda _: self.untie())
-        self.number = id(pending)
-        self.loop = asyncio.get_running_loop()
+        number = self.number = id(pending)
+        self.pending = ref(pending, lambda _: _unawaited.pop(number, None))
+        # The read goes on even if its Pending is dropped.
+        self._queue, self._ticket = ref(pending.queue), pending.ticket
         self._abandon = abandon
+        self._among = _new_tasks_of(asyncio.get_running_loop()).loans
         # With how often it was handed on before it reached each.
         self.holders: WeakKeyDictionary[_Holder, int] = WeakKeyDictionary()
+        self._among.add(self)
 
     def tie_to(self, task: asyncio.Task[Any], depth: int = 0) -> None:
         if task.get_coro() is self.pending():
@@ -57,12 +60,16 @@ class _Loan:
     def end(self) -> None:
         if pending := self.pending():
             self._abandon(pending)
+        elif queue := self._queue():
+            queue._interrupt(self._ticket)
         self.untie()
 
     def untie(self) -> None:
-        _unawaited.pop(self.number, None)
+        if _unawaited.get(self.number) is self:
+            _unawaited.pop(self.number, None)
         for holder in [*self.holders]:
             holder.loans.discard(self)
+        self._among.discard(self)
 
 
 class _Holder:
@@ -70,7 +77,7 @@ class _Holder:
 
     def __init__(self, task: asyncio.Task[Any]) -> None:
         self.task = ref(task)
-        self.loans: set[_Loan] = set()
+        self.loans: WeakSet[_Loan] = WeakSet()
         self.has_awaited = False
         self._loop = task.get_loop()
         _call_first(task, self._on_task_done)
@@ -92,7 +99,7 @@ class _Holder:
         # A `cancel` that was bound earlier, as for `call_later`, passes us by. Whoever wakes next
         # may look at other tasks too, ahead of their callbacks.
         if done.cancelled():
-            loans = (each for each in [*_unawaited.values()] if each.loop is self._loop)
+            loans = _new_tasks_of(self._loop).loans
             for holder in {each for loan in loans for each in loan.holders}:
                 if (task := holder.task()) and task.cancelled():
                     holder._end_loans()
@@ -103,6 +110,7 @@ class _NewTasks:
     """Stands in for a loop's `call_soon`. However a task is made, it asks that for a first step."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.loans: WeakSet[_Loan] = WeakSet()  # All of this loop's.
         self._loop = loop
         self._call_soon = loop.call_soon
         self._creators: dict[asyncio.Task[Any], asyncio.Task[Any] | None] = {}
@@ -190,12 +198,12 @@ def _new_tasks_of(loop: Any) -> _NewTasks:
 _unawaited: dict[int, _Loan] = {}  # By the call's identity.
 
 
-def on_made(pending: Pending[Any], abandon: Callable[[Pending[Any]], None]) -> None:
+def on_made(pending: Pending[Any], abandon: Callable[[Pending[Any]], None]) -> _Loan:
     """In a running loop."""
     loan = _unawaited[id(pending)] = _Loan(pending, abandon)
-    _new_tasks_of(loan.loop)
     if maker := asyncio.current_task():
         loan.tie_to(maker)
+    return loan
 
 
 def on_awaited(pending: Pending[Any]) -> None:

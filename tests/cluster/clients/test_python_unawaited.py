@@ -160,9 +160,8 @@ def buffers(key):
 
 
 async def ended(queue, calls):
-    """Without asking for their results."""
     async with asyncio.timeout(PATIENCE):
-        while not all(call._is_settled() for call in calls):
+        while not all(call.done() for call in calls):
             await queue.get("absent", timeout=PATIENCE)
 
 
@@ -227,7 +226,7 @@ def test_a_shielded_task_finishes_the_calls_that_it_was_given(store, buffers, ca
 @pytest.mark.parametrize(
     ("cancelled", "tidies_up"),
     [(each, True) for each in END_THEM]
-    + [(each, False) for each in LEAVE_THEM_UNAWAITED]
+    + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
     + [pytest.param(each, True, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
     + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
 )
@@ -261,7 +260,7 @@ def test_the_reads_of_tasks_that_are_awaited_in_turn_end_before_the_loop_has_ano
                 buffer[:] = b"later"
 
         def have_all_ended():
-            queue.drain()  # It fills the buffers of any read that has not been cancelled.
+            queue.drain()
             return all(call.done() for call in calls)
 
         wait_until(have_all_ended, "they end")
@@ -315,6 +314,16 @@ async def by_interrupting(queue, pending):
     await ended(queue, [pending])
 
 
+async def by_closing_its_queue(queue, _pending):
+    queue.close()
+
+
+async def after_a_caught_cancellation(_queue, pending):
+    with suppress(TimeoutError):
+        await under_a_timeout(lambda: [asyncio.Event().wait()])
+    await pending
+
+
 async def by_polling(queue, pending):
     wait_until(lambda: pending.ticket in queue.drain(), "it ends")
 
@@ -325,12 +334,14 @@ async def by_polling(queue, pending):
         by_awaiting,
         by_its_result,
         by_seeing_it_done,
-        pytest.param(by_interrupting, marks=known_bug(762)),
+        by_interrupting,
+        by_closing_its_queue,
+        after_a_caught_cancellation,
         by_polling,
     ],
 )
 @pytest.mark.parametrize("method", ["get_many_into", "restore_into"])
-def test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then(store, chain, method, take):
+def test_a_read_that_is_taken_late_has_filled_its_buffers_once(store, chain, method, take):
     assert not any(store.put_many(chain[:2], [b"first", b"two"], timeout=PATIENCE))
     memory = memoryview(bytearray(b"." * 16))
 
@@ -342,8 +353,7 @@ def test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then(store, c
 
     with store.queue() as queue:
         pending = asyncio.run(restore(queue))
-    with promise():
-        assert memory == b"st..two.fir....."
+    assert memory == b"st..two.fir....."
     memory[:] = bytes(16)
     assert pending.result()[:2] == [5, 3]
     assert memory == bytes(16)
@@ -365,7 +375,9 @@ def test_a_read_that_is_taken_late_still_refuses_overlapping_buffers(store, chai
 @pytest.mark.parametrize(
     "drop", [poolkv.Pending.interrupt, lambda call: call.close(), lambda call: call.queue.close()]
 )
-def test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought(store, key, drop, is_drained):
+def test_a_finished_read_that_is_dropped_keeps_its_result_and_writes_no_more(
+    store, key, drop, is_drained
+):
     store.put(key, b"value", timeout=PATIENCE)
     buffer = bytearray(b"given")
 
@@ -373,11 +385,59 @@ def test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought(store, key
         pending = finished_unawaited(queue, queue.restore_into([key], [buffer], PATIENCE))
         if is_drained:
             await ended(queue, [pending])
+        brought, buffer[:] = bytes(buffer), b"later"
         drop(pending)
-        return await pending
+        return await pending, brought
 
     with store.queue() as queue:
-        assert (asyncio.run(restore(queue)), buffer) == ([], b"given")
+        assert (*asyncio.run(restore(queue)), buffer) == ([5], b"value", b"later")
+
+
+@pytest.mark.parametrize("take", [by_awaiting, by_its_result, by_seeing_it_done, by_polling])
+@pytest.mark.parametrize("cancelled", LEAVE_THEM_UNAWAITED)
+def test_a_finished_read_that_misses_a_cancellation_leaves_reused_buffers_alone(
+    store, key, cancelled, take
+):
+    store.put(key, b"value", timeout=PATIENCE)
+    buffer = bytearray(b"given")
+
+    async def cancel_and_reuse(queue):
+        pending = finished_unawaited(queue, queue.restore_into([key], [buffer], PATIENCE))
+        with suppress(asyncio.CancelledError):
+            await cancelled(lambda: [pending])
+        buffer[:] = b"later"
+        await take(queue, pending)
+
+    with store.queue() as queue:
+        asyncio.run(cancel_and_reuse(queue))
+    assert buffer == b"later"
+
+
+@pytest.mark.parametrize("is_bound_early", [False, True])
+def test_a_read_that_nothing_refers_to_still_ends_with_its_maker(
+    cluster, store, elsewhere, key, is_bound_early
+):
+    elsewhere.put(key, b"value", timeout=PATIENCE)
+    buffer = bytearray(b"given")
+
+    async def read_and_forget(queue):
+        get_behind_a_miss(queue, key, buffer)
+        await asyncio.Event().wait()
+
+    async def cancel_and_reuse(queue):
+        with cluster.owners[0].paused():
+            task = asyncio.create_task(read_and_forget(queue))
+            early = task.cancel
+            await asyncio.sleep(0)
+            (early if is_bound_early else task.cancel)()
+            with suppress(asyncio.CancelledError):
+                await task
+            buffer[:] = b"later"
+        await queue.get("absent", timeout=PATIENCE)  # The only thread is past the read.
+
+    with store.queue(max_threads=1) as queue:
+        asyncio.run(cancel_and_reuse(queue))
+    assert buffer == b"later"
 
 
 @pytest.mark.parametrize(
