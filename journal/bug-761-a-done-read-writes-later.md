@@ -6,8 +6,6 @@
 
 **The cause.** `done()` delivered nothing, for the sake of onlookers. But 0.2 says that the buffers are the caller's by then.
 
-**The fix.** `done()` delivers. After `close()`, a read that nobody had asked after has found nothing.
+**The fix.** At first `done()` delivered. Now reads have no spare memory, and so nothing to deliver.
 
-**What stays.** An onlooker that polls a read which has missed its cancellation fills its buffers. That is part of K15.
-
-**The test.** `test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then` and `test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought`
+**The tests.** `test_a_read_that_is_taken_late_has_filled_its_buffers_once` and `test_a_finished_read_that_is_dropped_keeps_its_result_and_writes_no_more`

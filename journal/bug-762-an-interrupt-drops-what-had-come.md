@@ -6,6 +6,10 @@
 
 **The cause.** That was treated as a cancellation, and dropped the spare buffers.
 
-**Open.** To deliver first was built, and [taken back](bug-802-an-interrupt-fills-reused-buffers.md), since an `interrupt()` may come after the reuse. A second tester found the same miss after `close()` and after a caught cancellation (801).
+**Tried first.** To deliver first was built, and [taken back](bug-802-an-interrupt-fills-reused-buffers.md), since an `interrupt()` may come after the reuse. A second tester found the same miss after `close()` and after a caught cancellation (801).
 
-**The test.** `test_a_read_that_is_taken_late_fills_its_buffers_then_and_only_then`
+**The fix.** The spare buffers are gone, so a finished read has filled its caller's.
+
+**The cost** is in K15's entry.
+
+**The test.** `test_a_read_that_is_taken_late_has_filled_its_buffers_once`

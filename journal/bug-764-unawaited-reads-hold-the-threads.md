@@ -6,7 +6,7 @@
 
 **The cause.** Each read waited 2 ms for its `await` once a thread had taken it.
 
-**The fix.** That time runs from when the call was made.
+**The fix.** At first that time ran from when the call was made. Now no read waits.
 
 **What stays.** Nothing.
 

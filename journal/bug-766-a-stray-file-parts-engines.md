@@ -8,6 +8,6 @@
 
 **The fix.** Only names that a distribution has installed count.
 
-**The cost.** A library that is only on `PYTHONPATH` is in no key [unless it is loaded](bug-800-an-editable-library.md).
+**The cost.** It caused [bug 800](bug-800-an-editable-library.md), whose fix has replaced it.
 
 **The test.** `test_a_patch_or_a_plugin_changes_it_and_the_place_of_the_install_does_not`

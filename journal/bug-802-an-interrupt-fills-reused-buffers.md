@@ -4,6 +4,8 @@
 
 **How it showed.** A caller saw a cancellation, reused the buffer, and interrupted the read to tidy up. That delivered it.
 
-**The fix.** That of 762 was undone: a miss is better than wrong bytes. The same tester's read in a bare `asyncio.Task`, which the fix of 711 lost sight of, is followed again.
+**The first fix.** That of 762 was undone: a miss is better than wrong bytes. The same tester's read in a bare `asyncio.Task`, which the fix of 711 lost sight of, is followed again.
 
-**The test.** `test_a_dropped_read_gives_no_size_for_bytes_that_it_never_brought`
+**The fix.** A finished read in an attribute still wrote at a later `await`, `done()` or `drain()`. So the spare buffers are gone: nothing writes once a read has ended. [K15](bug-K15-a-call-that-misses-its-cancellation.md) has the cost.
+
+**The tests.** `test_a_finished_read_that_is_dropped_keeps_its_result_and_writes_no_more` and `test_a_finished_read_that_misses_a_cancellation_leaves_reused_buffers_alone`
