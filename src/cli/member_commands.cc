@@ -49,7 +49,10 @@ Result<std::string> copies_left(std::optional<Incarnation>& leaver,
           copies);
     }
     if (copies > 0) {
-      return fmt::format("it holds {} copies, and other machines must have room for them", copies);
+      return fmt::format(
+          "it holds {} copies, and other machines must have room for them, and sound disks for its "
+          "pins",
+          copies);
     }
     if (member.state == protocol::OwnerState::kSilent && !report.is_spent) {
       return std::string(

@@ -80,6 +80,13 @@ enum class DiskHealth : uint8_t {
   kStranding,  // It does not read, and has copies that are not in memory.
 };
 
+// How soon an owner's pins are safe from a power cut.
+enum class Durability : uint8_t {
+  kNone,  // It has no disk, or that is out of order, or has lately failed to take a pin.
+  kSlow,
+  kPrompt,
+};
+
 // What a shard's leader needs to know of an owner's pool and disk, to choose where copies go.
 struct Fill {
   Percent room = 0;  // Without evicting.
@@ -95,6 +102,10 @@ struct Fill {
   HintSince<Format::k12, bool> is_stuck;
   // A value of up to this size would end no other there.
   HintSince<Format::k12, uint64_t> spare_bytes;
+  HintSince<Format::k12, Durability> durability;
+  HintSince<Format::k12, bool> is_told_to_stop;
+
+  bool writes_pins() const { return *durability != Durability::kNone; }
 };
 
 // Less than this comes and goes with every eviction.

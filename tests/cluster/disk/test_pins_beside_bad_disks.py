@@ -8,18 +8,10 @@ import pytest
 from disk_shim import DiskShim
 
 from harness import payload, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize(
-    ("fault", "owners"),
-    [
-        (None, 3),
-        ("hung", 3),
-        pytest.param("slow", 4, marks=known_bug(810)),
-    ],
-)
+@pytest.mark.parametrize(("fault", "owners"), [(None, 3), ("hung", 3), ("slow", 4)])
 def test_pins_move_beside_a_bad_disk(start_cluster: Start, fault: str | None, owners: int) -> None:
     fleet = start_with_disks(start_cluster, "64MiB", owners=owners)
     stopping, _, ill, *sound = fleet.owners
@@ -37,8 +29,7 @@ def test_pins_move_beside_a_bad_disk(start_cluster: Start, fault: str | None, ow
 
     os.kill(stopping.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not stopping.is_running(), "it has stopped", 20)
+        wait_until(lambda: not stopping.is_running(), "it has stopped", 20)
     finally:
         stopping.kill()
         shim.set(None)

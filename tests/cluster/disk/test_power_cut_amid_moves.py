@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import KIB, metric, payload, put_eventually, wait_until
+from harness import KIB, Cluster, metric, payload, put_eventually, run, wait_until
 from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 from volumes import thin_store
@@ -67,16 +67,13 @@ def test_old_pins_outlast_a_power_cut_during_a_shutdown(start_cluster: Start) ->
     assert sum(found[key] != value for key, value in PINS.items()) == 0
 
 
-@pytest.mark.parametrize("disks_open", [True, pytest.param(False, marks=known_bug(703))])
-def test_old_pins_outlast_a_move_to_owners_without_disks(
-    start_cluster: Start, disks_open: bool
-) -> None:
+def pin_beside_bad_disks(start_cluster: Start, disks_open: bool) -> tuple[Cluster, list[str]]:
+    """Only the first two disks are sure to work. It returns the pins that are on both."""
     fleet = start_with_disks(start_cluster, "64MiB", owners=4, flags="--drain-timeout 20s")
     sound, targets = fleet.owners[:2], fleet.owners[2:]
     shut_down(targets)
-    links = [] if disks_open else [owner.disk / "link" for owner in targets]
-    for link in links:
-        os.link(link.with_name("poolkv.index"), link)  # No owner opens such a file.
+    for owner in [] if disks_open else targets:
+        os.link(owner.disk / "poolkv.index", owner.disk / "link")  # No owner opens such a file.
     boot(targets)
     fleet.tool("wait")
     with sound[0].connect() as store:
@@ -85,11 +82,36 @@ def test_old_pins_outlast_a_move_to_owners_without_disks(
         names = {owner.name for owner in sound}
         durable = [key for key in PINS if set(store.where(key).owners) == names]
     assert durable
-    shut_down(sound)
-    cut_power(fleet, targets)
-    for link in links:
-        link.unlink()
+    return fleet, durable
+
+
+def lost_to_a_power_cut(fleet: Cluster, keys: list[str]) -> list[str]:
+    cut_power(fleet, [owner for owner in fleet.owners if owner.is_running()])
+    for owner in fleet.owners:
+        (owner.disk / "link").unlink(missing_ok=True)
     boot(fleet.owners)
-    found = contents(sound[0], durable)
+    found = contents(fleet.owners[0], keys)
+    return [key for key in keys if found[key] != PINS[key]]
+
+
+@pytest.mark.parametrize("disks_open", [True, False])
+def test_old_pins_outlast_a_move_to_owners_without_disks(
+    start_cluster: Start, disks_open: bool
+) -> None:
+    fleet, durable = pin_beside_bad_disks(start_cluster, disks_open)
+    shut_down(fleet.owners[:2])
+    assert contents(fleet.owners[2], PINS) == PINS
+    assert lost_to_a_power_cut(fleet, durable) == []
+
+
+@pytest.mark.parametrize("stopped", [False, pytest.param(True, marks=known_bug(703))])
+def test_old_pins_outlast_a_drain_beside_bad_disks(start_cluster: Start, stopped: bool) -> None:
+    fleet, durable = pin_beside_bad_disks(start_cluster, disks_open=False)
+    for owner in fleet.owners[:2]:
+        drain = run("poolkv", "drain", owner.name, "--timeout", "5s", "--dir", fleet.dir)
+    assert b"sound disks for its pins" in drain.stderr
+    if stopped:
+        shut_down(fleet.owners[:2])
+    lost = lost_to_a_power_cut(fleet, durable)
     with promise():
-        assert [key for key in durable if found[key] != PINS[key]] == []
+        assert lost == []

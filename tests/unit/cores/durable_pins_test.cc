@@ -165,8 +165,12 @@ TEST_F(MovingPins, LeaveOneDiskOnlyOnceTheyAreDurableOnTheNext) {
 }
 
 TEST_F(MovingPins, DoNotWaitForGoodForSyncsThatHang) {
-  rig_.pass(5s);
-  EXPECT_EQ(pinned_bytes(), 0);
+  bool has_gone = false;
+  for (const Time end = rig_.now() + 5s; rig_.now() < end && !has_gone; rig_.pass(50ms)) {
+    has_gone = rig_.owner(0).try_to_go(/*is_overdue=*/false, rig_.now());
+  }
+  EXPECT_TRUE(has_gone);
+  EXPECT_EQ(copies_of(0), held_) << "they stay on its disk";
 }
 
 TEST_F(MovingPins, LeaveNoRowsIfTheyEndMeanwhile) {
@@ -178,6 +182,59 @@ TEST_F(MovingPins, LeaveNoRowsIfTheyEndMeanwhile) {
   for (uint64_t pin = 1; pin <= last_; ++pin) {
     EXPECT_FALSE(rig_.drive(1).row_of(key(pin)) || rig_.drive(2).row_of(key(pin)));
   }
+}
+
+// The first two owners hold all pins, and the third's disk cannot be opened.
+class PinsBesideABadDisk : public DurablePins {
+ protected:
+  static constexpr uint64_t kPins = 16;
+
+  PinsBesideABadDisk() : DurablePins(4) {
+    EXPECT_TRUE(rig_.call(0, protocol::Erase{{}, rig_.now() + 5s, {key(0)}}));  // The rig's own.
+    rig_.end(2);
+    rig_.end(3);
+    rig_.pass(5s);
+    EXPECT_EQ(save_more(kPins, /*pin=*/true), kPins);
+    rig_.drive(2).set_unusable(true);
+    rig_.restart(2);
+    rig_.restart(3);
+    rig_.pass(2s);
+  }
+
+  void stop_holders() {
+    rig_.owner(0).leave();
+    rig_.owner(1).leave();
+    rig_.pass(15s);
+  }
+
+  void expect_one_copy_to_stay() {
+    EXPECT_EQ(copies_of(0) + copies_of(1), kPins);
+    EXPECT_EQ(copies_of(2) + copies_of(3), kPins);
+  }
+};
+
+TEST_F(PinsBesideABadDisk, MoveToTheSoundOne) {
+  rig_.owner(0).leave();
+  rig_.pass(5s);
+  EXPECT_EQ(copies_of(3), kPins);
+}
+
+TEST_F(PinsBesideABadDisk, KeepTheirLastDiskThoughATargetFailsOnlyAsTheyCome) {
+  rig_.drive(3).set_holding_syncs(true);
+  stop_holders();
+  expect_one_copy_to_stay();
+}
+
+TEST_F(PinsBesideABadDisk, AreRepairedAwayFromAClosedDiskOnlyToASoundOne) {
+  rig_.drive(3).set_full(true);
+  stop_holders();
+  rig_.end(0);
+  rig_.end(1);
+  rig_.pass(2min);
+  expect_one_copy_to_stay();
+  rig_.drive(3).set_full(false);
+  rig_.pass(30s);
+  EXPECT_EQ(copies_of(0) + copies_of(1), 0);
 }
 
 }  // namespace

@@ -129,6 +129,14 @@ bool FleetState::is_leaving(Incarnation owner) const {
   return member != nullptr && member->leaving;
 }
 
+bool FleetState::has_lasting_disk(Incarnation owner) const {
+  const std::lock_guard lock(mutex_);
+  const Member* member = find(owner);
+  return member != nullptr &&
+         (member->pool->is_shutting_down || (member->state == protocol::OwnerState::kLive &&
+                                             *member->pool->disk_mark != protocol::DiskMark{}));
+}
+
 std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
   const std::lock_guard lock(mutex_);
   if (ahead_) {

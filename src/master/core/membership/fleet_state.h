@@ -142,8 +142,10 @@ class FleetState {
   // Whether a shard with these voters may take in the owners that only a relayed roster tells of.
   bool may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const;
 
-  // Any thread may call these three. The rest is for the one that changes the state.
+  // Any thread may call these four. The rest is for the one that changes the state.
   bool is_leaving(Incarnation owner) const;
+  // Whether it runs with a disk that has been written to, or shuts down with its values on one.
+  bool has_lasting_disk(Incarnation owner) const;
   std::optional<protocol::OwnerIdentity> identity_of(Incarnation owner) const;
   // Zero until it is known. A master that loses its replica of the root is still of the same fleet.
   protocol::FleetId id() const { return id_; }

@@ -71,8 +71,15 @@ protocol::Repair RepairTargets::order(const Target& target, const Errand& errand
       {target.owner, purpose}, record.value.size, now + kRepairTimeout, is_for_its_room};
   Load& load = loads_[target.owner];
   load = {load.values + 1, load.bytes + record.value.size};
-  return {record, replaces, purpose == Purpose::kRepair, most_pinned(target, errand),
-          !terms.may_evict || is_for_its_room};
+  // The move of the pin's next copy may count on this one, by the same old news of the target.
+  const bool must_be_durable = record.pinned && leases_.fill_of(target.owner).writes_pins() &&
+                               (terms.needs_disk || purpose != Purpose::kRepair);
+  return {record,
+          replaces,
+          purpose == Purpose::kRepair,
+          most_pinned(target, errand),
+          !terms.may_evict || is_for_its_room,
+          must_be_durable};
 }
 
 void RepairTargets::on_changed(const Digest& key, Incarnation adopted_by) {
@@ -167,8 +174,23 @@ bool RepairTargets::is_within_terms(const Target& target, const Errand& errand) 
   const Percent share = percent_of(errand.record.value.size, target.pool_bytes);
   const Percent most = most_pinned(target, errand);
   return entry != nullptr && (can_take_copies(*entry) || makes_way) &&
-         (most == kAll || to.pinned + share <= most) &&
+         !must_stay_on_disk(target, errand) && (most == kAll || to.pinned + share <= most) &&
          (errand.terms.may_evict || errand.record.value.size <= *to.spare_bytes);
+}
+
+bool RepairTargets::lacks_disk(const Target& target, const Errand& errand) const {
+  return errand.terms.needs_disk && !leases_.fill_of(target.owner).writes_pins();
+}
+
+// An ordered drain gives its disk up. It waits for one that can be mended, but holds up no stop.
+bool RepairTargets::must_stay_on_disk(const Target& target, const Errand& errand) const {
+  if (!lacks_disk(target, errand)) {
+    return false;
+  }
+  const protocol::Fill from = leases_.fill_of(errand.replaces);
+  return roster_.keeps_its_copies(errand.replaces) ||
+         (!*from.is_told_to_stop &&
+          *leases_.fill_of(target.owner).disk != protocol::DiskHealth::kNone);
 }
 
 // A drain evicts only what has room nowhere. Missing copies cannot wait for the few that have some.
@@ -233,8 +255,14 @@ RepairTargets::Drawback RepairTargets::drawback(const Target& target, const Erra
   const bool is_failing =
       doubt != doubts_.end() && doubt->second.last - doubt->second.first >= kFailingAfter;
   const bool is_last_resort = is_failing || roster_.is_draining(target.owner);
-  return {is_last_resort, zones_.clashes(errand.record.holders, errand.replaces, target.zone),
-          seeks_spare_room(errand) && !offers_spare_room(target, errand)};
+  // Crowding counts too, or the few prompt disks' pools would fill with pins.
+  const protocol::Fill to = leases_.fill_of(target.owner);
+  const bool is_poor_for_pins =
+      errand.record.pinned && *to.disk != protocol::DiskHealth::kNone &&
+      (*to.durability != protocol::Durability::kPrompt || to.pinned > kCrowdedWithPins);
+  return {is_last_resort, lacks_disk(target, errand),
+          zones_.clashes(errand.record.holders, errand.replaces, target.zone),
+          seeks_spare_room(errand) && !offers_spare_room(target, errand), is_poor_for_pins};
 }
 
 // Steep, so that a rolling restart refills the owners that it has emptied and spares the last ones.

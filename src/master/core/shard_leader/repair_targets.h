@@ -33,6 +33,7 @@ class RepairTargets {
     bool may_evict = true;
     bool may_crowd = true;         // With pins, beyond kCrowdedWithPins.
     bool may_go_to_stuck = false;  // See protocol::Fill::is_stuck.
+    bool needs_disk = false;       // A pin should leave its holder's disk only for another.
   };
 
   struct Errand {
@@ -75,8 +76,10 @@ class RepairTargets {
   // The worst comes first.
   struct Drawback {
     bool is_last_resort = false;
+    bool lacks_disk = false;
     size_t zone_clashes = 0;
     bool would_evict = false;
+    bool is_poor_for_pins = false;
 
     friend auto operator<=>(const Drawback&, const Drawback&) = default;
   };
@@ -94,6 +97,8 @@ class RepairTargets {
 
   bool suits(const Target& target, const Errand& errand) const;
   bool is_within_terms(const Target& target, const Errand& errand) const;
+  bool lacks_disk(const Target& target, const Errand& errand) const;
+  bool must_stay_on_disk(const Target& target, const Errand& errand) const;
   bool seeks_spare_room(const Errand& errand) const;
   bool offers_spare_room(const Target& target, const Errand& errand) const;
   bool displaces_unread_disk(const Target& target, const Errand& errand) const;

@@ -5,10 +5,11 @@
 namespace poolkv::owner {
 
 void ArrivingPins::prepare(Hold copy, const protocol::Record& record, Done done) {
-  if (context_.drive != nullptr && record.pinned && enforced(Safeguard::kWritePinsAhead)) {
+  if (context_.drive != nullptr && record.pinned && write_behind_.may_push_out_others(record) &&
+      enforced(Safeguard::kWritePinsAhead)) {
     arrivals_.push_back({std::move(copy), record, context_.now, std::move(done)});
   } else {
-    done();
+    done(/*has_failed=*/false);
   }
 }
 
@@ -27,10 +28,12 @@ void ArrivingPins::poll() {
   }
   bool may_write = true;
   for (Arrival& arrival : std::exchange(arrivals_, {})) {
-    if (advance(arrival, may_write)) {
-      arrival.done();
-    } else {
+    const Progress progress = advance(arrival, may_write);
+    last_failed_ = progress == Progress::kFailed ? context_.now : last_failed_;
+    if (progress == Progress::kWaiting) {
       arrivals_.push_back(std::move(arrival));
+    } else {
+      arrival.done(progress == Progress::kFailed);
     }
   }
 }
@@ -43,6 +46,18 @@ bool ArrivingPins::awaits_sync() const {
   });
 }
 
+protocol::Durability ArrivingPins::durability() const {
+  const Time failed = std::max(last_failed_, write_behind_.last_without_room_for_pin());
+  if (!operations_.takes_work() || !can_count_on_disk() ||
+      context_.now < failed + kDiskIsTriedAgainAfter) {
+    return protocol::Durability::kNone;
+  }
+  const bool is_behind =
+      !arrivals_.empty() && context_.now >= arrivals_.front().since + kSlowDurability;
+  return is_behind || operations_.are_syncs_slow() ? protocol::Durability::kSlow
+                                                   : protocol::Durability::kPrompt;
+}
+
 bool ArrivingPins::can_count_on_disk() const {
   if (operations_.state() == protocol::DiskState::kOpening) {
     return context_.now < last_written_ + kLongestWaitForDurability;
@@ -51,24 +66,27 @@ bool ArrivingPins::can_count_on_disk() const {
          !operations_.is_sync_overdue();
 }
 
-bool ArrivingPins::advance(const Arrival& arrival, bool& may_write) {
+ArrivingPins::Progress ArrivingPins::advance(const Arrival& arrival, bool& may_write) {
+  using enum Progress;
   if (arrival.copy->ended || !can_count_on_disk()) {
-    return true;
+    return arrival.copy->ended ? kDone : kFailed;
   }
   const WriteId value = arrival.record.value.id;
   const UnsyncedWrites& unsynced = operations_.unsynced();
   if (const DiskCopy* row = disk_.find(value)) {
     if (unsynced.are_trusted()) {
-      return row->stage != DiskStage::kWriting && row->stage != DiskStage::kClaimed &&
-             unsynced.is_durable(row->row.id);
+      const bool is_settled =
+          row->stage != DiskStage::kWriting && row->stage != DiskStage::kClaimed;
+      return is_settled && unsynced.is_durable(row->row.id) ? kDone : kWaiting;
     }
   } else if (may_write && write_behind_.try_write_ahead(arrival.copy, arrival.record)) {
     last_written_ = context_.now;
-    return disk_.find(value) == nullptr;
+    return disk_.find(value) == nullptr ? kFailed : kWaiting;
   } else {
     may_write = false;  // Or smaller ones would take the room that is being made for it.
   }
-  return context_.now >= std::max(arrival.since, last_written_) + kLongestWaitForDurability;
+  const Time deadline = std::max(arrival.since, last_written_) + kLongestWaitForDurability;
+  return context_.now >= deadline ? kFailed : kWaiting;
 }
 
 }  // namespace poolkv::owner

@@ -30,7 +30,7 @@ void DiskOperations::sync(const DiskLabel& label) {
 bool DiskOperations::on_done(const DiskCompletion& completion) {
   auto entry = under_way_.extract(completion.id);
   if (!entry) {
-    syncing_since_.reset();
+    latest_sync_took_ = context_.now - std::exchange(syncing_since_, {}).value_or(context_.now);
     unsynced_.on_synced(completion.result);
     count(Kind::kSync, 0, completion.result);
     return false;
@@ -94,6 +94,11 @@ bool DiskOperations::is_sound() const {
 
 bool DiskOperations::is_sync_overdue() const {
   return syncing_since_ && context_.now >= *syncing_since_ + kLongestWaitForDurability;
+}
+
+bool DiskOperations::are_syncs_slow() const {
+  return std::max(latest_sync_took_, context_.now - syncing_since_.value_or(context_.now)) >=
+         kSlowDurability;
 }
 
 DiskOpId DiskOperations::add(DiskCopy& copy, Kind kind, Done done) {

@@ -44,6 +44,7 @@ class DiskOperations {
   // Whether a value that came now could be expected to reach the disk.
   bool is_sound() const;
   bool is_sync_overdue() const;
+  bool are_syncs_slow() const;
   Time last_mishap() const { return last_mishap_; }
 
  private:
@@ -70,6 +71,7 @@ class DiskOperations {
   DiskOpId last_id_{};  // Zero is left for the label's syncs, of which there is one at a time.
   UnsyncedWrites unsynced_;
   std::optional<Time> syncing_since_;
+  Duration latest_sync_took_{};
   uint64_t bytes_under_way_ = 0;
   size_t overdue_ = 0;
   size_t overdue_reads_ = 0;  // Among those.

@@ -35,6 +35,7 @@ protocol::Fill DiskTier::complete(protocol::Fill fill, bool is_reclaiming) const
     fill.lacks_kept_disk = report().lacks_kept_disk() && !is_reclaiming;
     fill.pinned = percent_of(copies_.pinned_footprint(), context_.identity.pool_bytes);
     fill.disk_room = percent_of(disk.free_pages(), disk.pages());
+    fill.durability = arriving_pins_.durability();
   }
   return fill;
 }

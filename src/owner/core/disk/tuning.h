@@ -33,6 +33,8 @@ inline constexpr Duration kPauseAfterWriteError = 1s;
 inline constexpr Duration kDiskIsTriedAgainAfter = 10s;
 // A pin that moves here waits no longer for room on the disk, and for no sync that takes longer.
 inline constexpr Duration kLongestWaitForDurability = 5s;
+// If a sync or that wait takes this long, pins move to other owners if they can.
+inline constexpr Duration kSlowDurability = 250ms;
 // A disk is reported as failing for this long after an error, so that monitoring sees it.
 inline constexpr Duration kDiskFailsFor = 60s;
 

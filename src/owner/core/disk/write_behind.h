@@ -42,6 +42,9 @@ class WriteBehind {
   void finish_moves();
   bool awaits_sync() const;  // To finish one.
 
+  // False for a value that is too large for this disk.
+  bool may_push_out_others(const protocol::Record& record) const;
+  Time last_without_room_for_pin() const { return last_without_room_for_pin_; }
   uint64_t finished_writes() const { return finished_writes_; }
   bool has_repaired_waiting() const { return !repaired_.empty(); }
   double backlog() const;  // Of what may wait. From a half on, offers are turned away.
@@ -62,7 +65,6 @@ class WriteBehind {
   void mark_pins();
   bool move_pins();  // False if one of them has nowhere to go.
   void write(const Hold& source, DiskCopy& copy);
-  bool may_push_out_others(const protocol::Record& record) const;
   void skip(const protocol::Record& record);
   void on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result);
 
@@ -80,6 +82,7 @@ class WriteBehind {
   uint64_t bytes_in_line_ = 0;
   DiskWindow window_{kWriteBehindDepth, context_.identity.pool_bytes};
   Time paused_until_;
+  Time last_without_room_for_pin_ = Time::min();
   DiskRowId last_unmarked_{};
   uint64_t finished_writes_ = 0;
   bool is_writing_out_ = false;

@@ -124,8 +124,8 @@ void Repairs::start(const protocol::Repair& repair, transfer::Urgency lane) {
   fetching_bytes_ += charge_of(value);
   const auto go_on = [this, copy, repair] {
     on_fetched(charge_of(copy->value));
-    const auto conclude = std::bind_front(&Repairs::adopt, this, copy, repair.replaces);
-    can_adopt(*copy) ? arriving_pins_.prepare(copy, repair.record, conclude) : conclude();
+    const auto conclude = std::bind_front(&Repairs::adopt, this, copy, repair);
+    can_adopt(*copy) ? arriving_pins_.prepare(copy, repair.record, conclude) : conclude(true);
   };
   if (copy->whole) {
     scrubber_.recheck(copy, go_on);  // A cached copy that has gone bad must not replace a good one.
@@ -172,9 +172,10 @@ bool Repairs::can_adopt(const Copy& copy) const {
   return copy.whole && !copy.ended && !fleet_.refuses_repairs();
 }
 
-void Repairs::adopt(const Hold& copy, Incarnation replaces) {
+void Repairs::adopt(const Hold& copy, const protocol::Repair& repair, bool is_unwritten) {
   const protocol::Value& value = copy->value;
-  if (!can_adopt(*copy)) {
+  const Incarnation replaces = repair.replaces;
+  if (!can_adopt(*copy) || (is_unwritten && *repair.must_be_durable)) {
     decline(value.key);
     finish(*copy);
     return;

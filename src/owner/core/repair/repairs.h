@@ -52,7 +52,7 @@ class Repairs {
   bool would_be_crowded(const protocol::Repair& repair) const;
   bool would_evict_needlessly(const protocol::Repair& repair) const;
   bool can_adopt(const Copy& copy) const;
-  void adopt(const Hold& copy, Incarnation replaces);
+  void adopt(const Hold& copy, const protocol::Repair& repair, bool is_unwritten);
   void decline(const Digest& key);
   void finish(Copy& copy);
 
