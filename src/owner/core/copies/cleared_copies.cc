@@ -64,7 +64,8 @@ void Copies::end_cleared_on_disk(size_t most_rows) {
   for (; unsearched_disk_rows_ > 0 && most_rows > 0; --unsearched_disk_rows_, --most_rows) {
     next_disk_row_ = (next_disk_row_ > 0 ? next_disk_row_ : disk_rows_at_clear_) - 1;
     DiskCopy& copy = disk_.at(static_cast<DiskRowId>(next_disk_row_));
-    if ((copy.is_saved() || copy.stage == DiskStage::kWriting || copy.is_ahead) &&
+    if ((copy.is_saved() || copy.stage == DiskStage::kWriting ||
+         copy.stage == DiskStage::kPrepared) &&
         is_cleared(copy)) {
       disk_.end(copy);
     }
