@@ -12,5 +12,7 @@
 
 **The cost.** An owner whose sound disk takes longer to open takes pins into memory alone meanwhile, at full speed where it took a batch every 5 s.
 
-**Still open.** Pins move at the pace of a target's disk that is slow but works, even if another target is sound: at 100 ms a call, 2,000 pins took over 35 s. The test's case `slow-4` shows it.
-Not to wait would bring 703 back, so the leaders would have to prefer other targets. That has not been tried, for lack of time.
+**The second fix.** Pins still moved at the pace of a disk that was slow but worked, even if another target was sound: at 100 ms a call, 2,000 pins took over 35 s. An owner now tells the leaders if a sync,
+or an arriving pin's wait, has taken 250 ms. They prefer other targets for pins, if those are as good by zones and evictions, and not over 80% pinned. The test's case `slow-4` shows it.
+
+**Its cost.** Pins gather on the prompt disks. If only slow ones can take them, they still move at that pace, since not to wait would bring 703 back.
