@@ -11,3 +11,5 @@
 **The test** is `Shutdowns.AnOrderedDrainWaitsForADiskThatIsStillOpening`.
 
 **The cost.** A drain waits for such a disk, until it opens or all its values have been repaired from other copies.
+
+`AnUnclosedDiskWaitsForTheOrderThroughEveryRestart` had read that count to see that an heir claims nothing. It now asks the heir, for both tiers.

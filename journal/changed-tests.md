@@ -34,3 +34,24 @@ None of the five touches a scenario without disks. Three other changes to the si
 - A pool counted as kept only for the runs that had registered with it. That now needs disks.
 - The oracle goes by a pool's `last_id`. A trial assertion found it equal to `id` in CI's seeds with kept pools or backups and no disks.
 - The excuse for closed links, above, is **looser without disks**, and stays. It is not the tier's: seed 145 of `--backups` needs it.
+
+## The tests that 0.3 changed
+
+Somebody who had written none of them read every test, model and promise that lost or changed a line after 77d5f522, and four later changes to new tests.
+
+| Change | Verdict |
+|---|---|
+| The rolling restart of three owners fell from 85% to 64% full. | **Looser.** [The reason](bug-K3-drains-evict.md) is sound, but the evictions that K3 named remain. That case is back, and expected to fail. |
+| `test_pins_spread_again_when_an_owner_is_back` stops an owner at 64.5% pinned, not 70%. | As strict, since only that still fills the others. But it shows that [bug 70](bug-70-pins-stay-heaped.md) remains there, so that is open again. |
+| Bug 70's test drains for 20 s, not 60. | As strict. It now awaits the owner's end too, which would outlast the harness's patience. Each put has one try, and the first must end while the owner runs. |
+| The witness record's power cut has `hogs_cores`. | The guarantee assumes a quick sync, so the test may too. But a slow one is part of [bug 18](bug-18-old-backups.md), and now has a test that is expected to fail. |
+| `--hang-timeout` rose from 3 s to 8 s. | **Looser**, with no reason given. It is 3 s again, and passed 15 runs of 15 with eight tests on three cores. |
+| The owner with an unusable disk had 60 s to stop, not 10. | **Looser.** It is 10 s again, and passed likewise. |
+| `test_forks.py` gives the backups a list of only themselves. | The fix of bug 18 forbids the fork otherwise. The checks are the same. |
+| `test_host_names.py` and `test_finding_masters.py` cut a link before they look for advice. | Without the cut the fleet now heals, which other tests require. |
+| `recover.pml` asks for progress only with most of the listed owners. | Safety is stronger, and progress weaker. That is [bug 813](bug-813-departed-routers-hold-a-roll-call.md). |
+| The simulator allows two kinds of repair in an announced restart. | Sound. One needs a row that the drive has really lost, and the other a vacancy that an owner without its disk has left. Neither excuses a loss. |
+| `store-with-lease` and `spare-slow-disks` left the simulator. | Unit tests must catch those. |
+| `test_no_node_can_join_or_take_anothers_name` asks for the status until it is answered. | It compares the same incarnations, and was never about time. |
+
+The tests of bug 354 and of encrypted links have moved to `test_unread_disks.py` and `test_encryption.py`. The rest are as strict or stricter, or follow a change that its bug's file explains.

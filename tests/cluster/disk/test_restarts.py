@@ -1,5 +1,7 @@
 """Values come back from the disks when their machines do."""
 
+import os
+import signal
 import subprocess
 
 import pytest
@@ -77,7 +79,9 @@ def test_a_fleet_is_shut_down_though_one_disk_is_unusable(start_cluster: Start) 
     with fleet.connect(0) as store:
         put_eventually(store, "key", b"value")
     shut_down([sound])
-    shut_down([bad])
+    os.kill(bad.pid, signal.SIGTERM)
+    wait_until(lambda: not bad.is_running(), "it has ended", patience=10)
+    assert not bad.exit_status()
     boot([sound])
     assert contents(sound, ["key"]) == {"key": b"value"}
 

@@ -54,7 +54,7 @@ def watched(start_cluster: Start) -> Cluster:
     flags = ("--shards", 2)
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16, flags=flags)
     (master,), (owner,) = cluster.masters, cluster.owners
-    master.restart([*master.argv, "--hang-timeout", "8s"])
+    master.restart([*master.argv, "--hang-timeout", "3s"])
     owner.restart()
     with owner.connect() as store:
         put_eventually(store, "key", b"value")
@@ -72,7 +72,7 @@ def test_a_master_that_hangs_ends_for_its_supervisor_to_restart_it(watched: Clus
 
 def test_a_pause_is_no_hang(watched: Cluster) -> None:
     with watched.masters[0].paused(), watched.owners[0].paused():
-        time.sleep(12)
+        time.sleep(6)
     assert contents(watched.owners[0], ["key"]) == {"key": b"value"}
     assert watched.masters[0].is_running()
 
