@@ -55,6 +55,7 @@ void Oracle::on_founding() {
   fleet_.restore({});
   groups_.clear();
   deletes_.clear();
+  evicted_from_.clear();
   fences_.clear();
   pools_.clear();
   retired_.clear();
@@ -126,25 +127,39 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
     on_reclaimed(*claim, effect.dismissed, group.state);
   } else if (const auto* evict = std::get_if<protocol::Evict>(&command);
              evict != nullptr && effect.record_changed) {
-    world_.log(name_of(evict->key) + (effect.event ? " is vacated by " : " is handed back by ") +
-               std::to_string(raw(evict->asker)));
-    if (!effect.event && !has_row_(evict->asker, evict->value)) {
-      evicted_from_.emplace(evict->value, *group.state.roster().predecessor_of(evict->asker));
-    }
-    if (effect.event && without_disks_.contains(identity_of(evict->asker).name)) {
-      vacated_.insert(record->value.id);
-    }
+    on_copy_evicted(*evict, effect, group.state.roster());
   } else if (effect.event == EventKind::kRepair) {
-    const WriteId value = record->value.id;
-    const bool is_due = effect.dismissed == protocol::kVacancy
-                            ? !vacated_.extract(value).empty()
-                            : lost_rows_.contains({value, effect.dismissed});
-    world_.require(
-        is_due || !unmovable_.contains(value) || !group.state.roster().is_away(effect.dismissed),
-        "a restart that was announced has moved " + name_of(*effect.key));
-    ++world_.tally.repairs;
-    check_holders(record->holders, group.state.roster());
+    on_repaired(std::get<protocol::Adopt>(command), *record, group.state.roster());
   }
+  if (record != nullptr) {
+    evicted_from_.erase({record->value.id, effect.dismissed});
+  }
+}
+
+void Oracle::on_copy_evicted(const protocol::Evict& evict, const master::Effect& effect,
+                             const master::Roster& roster) {
+  const std::string& owner = identity_of(evict.asker).name;
+  world_.log(name_of(evict.key) + (effect.event ? " is vacated by " : " is handed back by ") +
+             std::to_string(raw(evict.asker)));
+  if (!effect.event && !rows_left_by_[owner].contains(evict.value)) {
+    evicted_from_.emplace(evict.value, *roster.predecessor_of(evict.asker));
+  }
+  if (effect.event && without_disks_.contains(owner)) {
+    vacated_.insert(evict.value);
+  }
+}
+
+void Oracle::on_repaired(const protocol::Adopt& adopt, const protocol::Record& record,
+                         const master::Roster& roster) {
+  const bool fills_vacancy = adopt.replaces == protocol::kVacancy;
+  world_.log(name_of(adopt.key) + " is repaired by " + std::to_string(raw(adopt.id.writer)) +
+             " for " + (fills_vacancy ? "a vacancy" : std::to_string(raw(adopt.replaces))));
+  const bool is_due = fills_vacancy ? !vacated_.extract(adopt.value).empty()
+                                    : lost_rows_.contains({adopt.value, adopt.replaces});
+  world_.require(is_due || !unmovable_.contains(adopt.value) || !roster.is_away(adopt.replaces),
+                 "a restart that was announced has moved " + name_of(adopt.key));
+  ++world_.tally.repairs;
+  check_holders(record.holders, roster);
 }
 
 void Oracle::on_put(const protocol::Put& command, const master::Roster& roster) {
@@ -201,6 +216,9 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
                    "a value was given up while a disk had it");
   } else {
     world_.require(deletes_.insert(effect.decided.id).second, "a delete applied twice");
+  }
+  for (const Incarnation holder : named(effect.ended->holders)) {
+    evicted_from_.erase({effect.ended->value.id, holder});
   }
   world_.log(name_of(*effect.key) + " version " + std::to_string(key.versions.size()) + " is none");
   key.versions.push_back(kAbsent);

@@ -30,14 +30,11 @@ class Oracle {
 
   using PoolAt = std::function<protocol::PoolId(Incarnation)>;  // Zero unless it is still kept.
 
-  using HasRow = std::function<bool(Incarnation, WriteId)>;  // On the disk of that run's host.
-
-  Oracle(World& world, size_t replicas, IsGone is_gone, PoolAt pool_at, HasRow has_row)
+  Oracle(World& world, size_t replicas, IsGone is_gone, PoolAt pool_at)
       : world_(world),
         replicas_(replicas),
         is_gone_(std::move(is_gone)),
-        pool_at_(std::move(pool_at)),
-        has_row_(std::move(has_row)) {}
+        pool_at_(std::move(pool_at)) {}
 
   static void fill(Tag tag, MutableByteSpan bytes);
   // What rot does to a value's bytes. Done twice, it is undone.
@@ -90,6 +87,10 @@ class Oracle {
   }
 
   protocol::PoolId pool_of(Incarnation owner) const;  // By the root's latest word.
+  // Its disk has rows of these values, whatever its heir may do to them.
+  void on_run_ended(const std::string& owner, std::set<WriteId> rows) {
+    rows_left_by_[owner] = std::move(rows);
+  }
   // But for the places of those holders, and for vacancies that were expected.
   void forbid_repairs(std::set<WriteId> values,
                       std::set<std::pair<WriteId, Incarnation>> lost = {}) {
@@ -152,6 +153,10 @@ class Oracle {
   void apply_to_root(LogIndex index, ByteSpan entry);
   void apply(Group& group, LogIndex index, const master::ShardCommand& command);
   void on_put(const protocol::Put& put, const master::Roster& roster);
+  void on_copy_evicted(const protocol::Evict& evict, const master::Effect& effect,
+                       const master::Roster& roster);
+  void on_repaired(const protocol::Adopt& adopt, const protocol::Record& record,
+                   const master::Roster& roster);
   void on_displaced(const master::Effect& effect);
   void on_ended(const master::Effect& effect, Incarnation disowner);
   void on_disowned(const protocol::Disown& disown, const protocol::Record& record);
@@ -171,8 +176,9 @@ class Oracle {
   size_t replicas_;
   IsGone is_gone_;
   PoolAt pool_at_;
-  HasRow has_row_;
-  // Victims that were on no disk, by the predecessors that they were handed back to.
+  std::map<std::string, std::set<WriteId>> rows_left_by_;
+  // Victims that had no row when the last run ended, by the predecessors that they were handed back
+  // to, for as long as their records name those.
   std::set<std::pair<WriteId, Incarnation>> evicted_from_;
   std::map<GroupId, Group> groups_;
   std::map<Digest, Key> keys_;

@@ -217,6 +217,11 @@ void OwnerProcess::on_kill() {
   core_.reset();
   if (drive_) {
     drive_->on_kill();
+    std::set<WriteId> rows;
+    for (const owner::DiskRow& row : drive_->image().contents().rows) {
+      rows.insert(row.value.id);
+    }
+    cluster_.oracle.on_run_ended(name(), std::move(rows));
   }
   member_ = {};
   workers_.clear();

@@ -58,13 +58,6 @@ Simulation::Simulation(uint64_t seed, bool verbose, const Kind& kind)
                 std::ranges::find(owners_, oracle_.identity_of(run).name, &Process::name)->keeper();
             return !cluster_.has_disks || keeper.is_pool_of(run) ? keeper.pool_id()
                                                                  : protocol::PoolId{};
-          },
-          [this](Incarnation run, WriteId value) {
-            const OwnerDrive* drive =
-                std::ranges::find(owners_, oracle_.identity_of(run).name, &Process::name)->drive();
-            return std::ranges::any_of(
-                drive->image().contents().rows,
-                [&](const owner::DiskRow& row) { return row.value.id == value; });
           }) {
   world_.verbose = verbose;
   cluster_.keeps_pools = kind.keeps_pools;
