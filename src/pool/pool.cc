@@ -139,6 +139,12 @@ bool Pool::is_leased(SlotId slot) const {
   });
 }
 
+bool Pool::is_leased_by(WorkerId worker, SlotId slot) const {
+  const std::lock_guard lock(workers_mutex_);
+  const auto holder = std::ranges::find(workers_, worker, &Worker::id);
+  return holder != workers_.end() && holder->leases->holds(slot) && holder->leases->is_intact();
+}
+
 void Pool::collect_hits(std::vector<SlotId>& slots) {
   const std::lock_guard lock(workers_mutex_);
   for (const Worker& worker : workers_) {

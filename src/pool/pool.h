@@ -51,6 +51,7 @@ class Pool final : public SharedIndexWriter {
   void show_cleared(const ClearedIds& ids) override { annex().show_cleared(ids); }
   void lend(WorkerId worker, SlotId slot, Checksum checksum) override;
   bool is_leased(SlotId slot) const override;
+  bool is_leased_by(WorkerId worker, SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;
 
  private:

@@ -72,6 +72,7 @@ class SharedIndexWriter {
   // Takes a read lease in a worker's name. The worker releases it like any other.
   virtual void lend(WorkerId worker, SlotId slot, Checksum checksum) = 0;
   virtual bool is_leased(SlotId slot) const = 0;
+  virtual bool is_leased_by(WorkerId worker, SlotId slot) const = 0;
 
   // Appends the slots that had local hits since the last call. A hint: workers write these.
   virtual void collect_hits(std::vector<SlotId>& slots) = 0;

@@ -18,6 +18,7 @@ store.put("key", bytes(store.limits().budget_bytes * 3 // 5), timeout=60)
 first = store.get("key", timeout=60)
 print(type(store.get_many(["key"], timeout=30)[0]).__name__)
 """
+VIEWS_ANOTHER = 'print(type(store.get_many(["other"], timeout=30)[0]).__name__)'
 SEES = 'print(*store.contains_locally(["key"]))'
 # The second block's holder goes on only once the first block has been handed over.
 STREAMS = """
@@ -64,8 +65,15 @@ def test_it_has_hits_beside_a_client_of_0_1(fleet):
         assert said_by(VIEWS_TWICE + SEES, fleet) == "View\nTrue\n"
 
 
-@known_bug(781)
 def test_a_client_of_0_1_views_a_value_twice(fleet):
-    said = said_by(AWAIT_END_OF_HITS + VIEWS_TWICE, fleet, "0.1")
+    store = fleet.connect(0)
+    put_eventually(store, "other", bytes(store.limits().budget_bytes // 2))
+    assert said_by(AWAIT_END_OF_HITS + VIEWS_TWICE + VIEWS_ANOTHER, fleet, "0.1") == "View\nRetry\n"
+
+
+@known_bug(781)
+def test_a_stream_of_0_1_gives_a_local_block_at_once(fleet):
+    with fleet.owners[1].paused():
+        said = said_by(AWAIT_END_OF_HITS + STREAMS, fleet, "0.1")
     with promise():
-        assert said == "View\n"
+        assert said == "2\n"

@@ -466,7 +466,11 @@ void Reads::turn_to_pool(Ticket ticket, Read& read) {
 void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   const uint32_t size = item.where ? item.where->value.size : item.copy->value.size;
   item.stage = Stage::kDone;
-  const uint32_t charge = pool::budget_charge(size, context_.identity.pool_bytes);
+  // More views of one value cost nothing. Newer clients take those as hits, and do not ask.
+  const bool is_paid_for = context_.format_of(read.worker) == Format::k10 && !item.where &&
+                           item.copy->whole &&
+                           context_.shared_index.is_leased_by(read.worker, item.copy->slot);
+  const uint32_t charge = is_paid_for ? 0 : pool::budget_charge(size, context_.identity.pool_bytes);
   if (read.charged_bytes + charge > read.request.budget_bytes) {
     const size_t count = is_prefix(read.request.mode) ? std::dynamic_extent : 1;
     let_go(read, std::span(read.items).subspan(ticket.item, count), ReadStatus::kOverBudget);
