@@ -10,9 +10,9 @@ from __future__ import annotations
 import asyncio
 import gc
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from inspect import CORO_CREATED, getcoroutinestate
-from itertools import compress
+from itertools import compress, starmap
 from operator import length_hint
 from types import CellType, CoroutineType
 from typing import Any
@@ -130,8 +130,8 @@ class _NewTasks:
         for task in sorted(creators, key=lambda each: type(each.get_coro()) is not Pending):
             creator = creators[task]
             giver = creator.cancel if creator and isinstance(creator.cancel, _Holder) else None
-            may_have_reads = not creator or bool(giver and giver.loans)
-            for loan in search.loans_of(task, is_thorough=may_have_reads):
+            sought = giver.loans if giver else () if creator else self.loans
+            for loan in search.loans_of(task, sought):
                 if not (isinstance(task.cancel, _Holder) and task.cancel in loan.holders):
                     loan.tie_to(task, loan.holders.get(giver, -1) + 1 if giver else 0)
 
@@ -147,7 +147,9 @@ class _Search:
     def __init__(self) -> None:
         self._in_large: dict[tuple[int, int], set[int]] = {}  # By identity and steps left.
 
-    def loans_of(self, task: asyncio.Task[Any], is_thorough: bool) -> Iterator[_Loan]:
+    def loans_of(self, task: asyncio.Task[Any], sought: Iterable[_Loan]) -> Iterator[_Loan]:
+        """It looks into huge carriers only if one that is `sought` is nowhere else."""
+        huge: list[tuple[object, int]] = []
         calls: set[int] = set()
         held: list[object] = [task.get_coro()] if _unawaited and _is_new_task(task) else []
         steps_left = _MOST_STEPS
@@ -156,9 +158,13 @@ class _Search:
             for each in sorted(carriers, key=length_hint):
                 if (room := room - length_hint(each)) >= 0:
                     held += gc.get_referents(each)
-                elif is_thorough or length_hint(each) <= 4 * len(_unawaited):
+                elif length_hint(each) <= 4 * len(_unawaited):
                     calls |= self._calls_in_large(each, steps_left)
+                else:
+                    huge.append((each, steps_left))
             steps_left -= 1
+        if huge and any(loan.number not in calls for loan in sought):
+            calls.update(*starmap(self._calls_in_large, huge))
         return filter(None, map(_unawaited.get, calls))
 
     def _calls_in_large(self, carrier: object, steps: int) -> set[int]:

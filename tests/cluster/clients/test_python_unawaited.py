@@ -6,7 +6,7 @@ import mmap
 import select
 import time
 from collections import Counter, OrderedDict, deque
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -290,6 +290,22 @@ def test_a_call_that_another_task_awaits_outlives_a_cancelled_one(cluster, store
     assert read(store, key) == b"given"
 
 
+@known_bug(833)
+def test_a_write_that_a_thread_has_seen_cancelled_saves_no_later_bytes(
+    cluster, store, elsewhere, key
+):
+    buffer = bytearray(b"given")
+    # A loop that does not run stands for one that is busy.
+    with store.queue() as queue, closing(asyncio.new_event_loop()) as loop:
+        with cluster.owners[0].paused():
+            pending = put(queue, key, buffer)
+            assert asyncio.run_coroutine_threadsafe(pending, loop).cancel()
+            buffer[:] = b"later"
+        finished_unawaited(queue, pending)
+    with promise():
+        assert read(elsewhere, key) in (None, b"given")
+
+
 def finished_unawaited(queue, pending):
     assert select.select([queue], [], [], PATIENCE)[0]
     return pending
@@ -474,9 +490,13 @@ def test_a_huge_table_is_searched_once_and_only_for_a_task_that_has_reads(store,
     async def share_it():
         await asyncio.gather(*(asyncio.sleep(0, server.table) for _ in range(100)))
 
+    async def finish(pending, _table):
+        await pending
+
     async def prefetch(queue):
         awaited = get_behind_a_miss(queue, key, bytearray(5))
         await asyncio.gather(asyncio.sleep(0, server.table), awaited)
+        await asyncio.create_task(finish(get_behind_a_miss(queue, key, bytearray(5)), server.table))
         pending = get_behind_a_miss(queue, key, bytearray(5))
         await asyncio.create_task(share_it())
         assert not searched
