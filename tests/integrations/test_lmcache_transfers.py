@@ -18,6 +18,7 @@ def watched():
     """The listener, the connection that it has accepted, and a worker with a store under way."""
     port = free_port()
     adapter = SimpleNamespace(
+        _reregister_kv_caches_callback=None,
         _server_url=f"tcp://127.0.0.1:{port}",
         _mq_timeout=0.3,
         store_futures={"unanswered": mock.Mock(query=lambda: False)},

@@ -39,7 +39,7 @@ ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
     "VLLM_SERVER_DEV_MODE": "1",  # For resetting the cache and reloading weights.
     "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1",
-    "PYTHONPATH": str(Path(__file__).parent),
+    "PYTHONPATH": f"{Path(__file__).parent}:{os.getenv('PYTHONPATH', '')}".rstrip(":"),
     "VLLM_HOST_IP": "127.0.0.1",
     "GLOO_SOCKET_IFNAME": "lo",
     "LMCACHE_MP_TRANSFER_MODE": "engine_driven",

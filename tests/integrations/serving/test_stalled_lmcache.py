@@ -2,6 +2,7 @@
 
 import json
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -26,7 +27,7 @@ def child_with_argument(argument: str) -> psutil.Process:
 
 
 @pytest.fixture
-def stalled(cluster, tmp_path):
+def stalled(cluster, tmp_path, request):
     """vLLM, LMCache's stopped server, and the answer whose chunks that has yet to copy.
 
     It copies them by itself, as it does on a GPU.
@@ -41,7 +42,7 @@ def stalled(cluster, tmp_path):
             "lmcache.mp.mp_transfer_mode": "lmcache_driven",
             "lmcache.mp.heartbeat_interval": 5,
         }
-        flags = [*FEW_PAGES, flag, json.dumps(transfer)]
+        flags = [*FEW_PAGES, flag, json.dumps(transfer), *getattr(request, "param", ())]
         (server,) = stack.enter_context(serving(write_model(tmp_path), flags))
         lmcache.suspend()
         stack.callback(lmcache.kill)
@@ -72,6 +73,35 @@ def test_pages_are_not_reused_while_it_may_still_copy_them(cluster, stalled):
         return answer.cached_tokens
 
     wait_until(loads_them, "the chunks are loaded", REQUEST_PATIENCE)
+
+
+@pytest.fixture
+def clients(stalled):
+    with ThreadPoolExecutor(16) as threads:
+        yield threads
+        stalled[1].resume()  # So that all their requests end.
+
+
+with_40_pages = pytest.mark.parametrize(
+    "stalled", [["--max-model-len", 1024, "--num-gpu-blocks-override", 40]], indirect=True
+)
+
+
+@with_40_pages
+def test_running_requests_are_preempted_beside_a_given_up_store(stalled, clients):
+    """Each grows from 4 pages to 8, and 23 are free beside the store's."""
+    server = stalled[0]
+    calls = [clients.submit(server.complete, prompt(index, 120), 120) for index in range(6)]
+    for call in calls:
+        call.result(REQUEST_PATIENCE)
+
+
+@with_40_pages
+def test_a_request_that_does_not_fit_beside_it_holds_up_no_other(stalled, clients):
+    server = stalled[0]
+    clients.submit(server.complete, prompt("large", 900), 1)
+    wait_until(lambda: server.metric("num_requests_waiting"), "it waits", REQUEST_PATIENCE)
+    server.complete(prompt("small", 20))
 
 
 def test_they_are_free_again_once_it_has_died(stalled):

@@ -248,7 +248,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         ]
         # LMCache's server keeps one layout for each name, whoever has registered it last.
         layout = fingerprint(plain([facts, self._kv_cache_config.kv_cache_groups]))
-        name = f"{MODEL_PREFIX}{self._vllm_config.model_config.model}#{layout}"
+        name = MODEL_PREFIX + layout  # The salt names the model, wherever its files lie.
         self.worker_adapter.model_name = name
         super().register_kv_caches(kv_caches)
         copier = type(self.worker_adapter.transfer_ctx).__name__

@@ -7,6 +7,7 @@ stalled goes on with them later: it would store another request's pages, or writ
 from __future__ import annotations
 
 import math
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -22,31 +23,74 @@ _POLL_SECONDS = 0.005
 _CONNECT_FAILED = zmq.EVENT_CLOSED
 
 
-class Transfers:
-    """Of one worker. A connection of its own tells a server that has ended from a stalled one.
+class _Server:
+    """A connection of its own tells a server that has ended from a stalled one.
 
     A server has ended once no new connection can be made. That one was dropped proves nothing: a
     proxy drops idle ones, and ZeroMQ any whose peer is slow to greet it, or speaks gRPC.
     """
 
-    def __init__(self, adapter: Any) -> None:
-        url = adapter._server_url
+    def __init__(self, url: str) -> None:
         require(not url.startswith("grpc"), "give LMCache's server a tcp:// or ipc:// address")
-        self._adapter = adapter
         self._socket = zmq.Context.instance().socket(zmq.DEALER)
         self._news = self._socket.get_monitor_socket(zmq.EVENT_CONNECTED | _CONNECT_FAILED)
         self._socket.connect(url)
-        self._is_server_gone = False
+        self._lock = threading.Lock()  # LMCache's heartbeat has its own thread.
+        self._is_gone = False
+        self._absences = 0
+
+    def absences(self) -> int:
+        """It grows if there has been no server at any time since the last call."""
+        with self._lock:
+            self._absences += self._is_gone
+            while not self._news.closed and self._news.poll(0):
+                self._is_gone = recv_monitor_message(self._news)["event"] == _CONNECT_FAILED
+                self._absences += self._is_gone
+            return self._absences
+
+    def close(self) -> None:
+        with self._lock:
+            self._news.close(linger=0)
+            self._socket.close(linger=0)
+
+
+class _Health(threading.Event):
+    """Stands in for the adapter's, which would miss a restart between two heartbeats.
+
+    The new server knows nothing of the worker's pages until the heartbeat registers them again.
+    """
+
+    def __init__(self, adapter: Any, server: _Server) -> None:
+        super().__init__()
+        self.set()
+        self._server = server
+        self._registered_at = server.absences()
+        self._register = adapter._reregister_kv_caches_callback
+        adapter._reregister_kv_caches_callback = self._register_again
+
+    def is_set(self) -> bool:
+        return self._server.absences() == self._registered_at and super().is_set()
+
+    def _register_again(self) -> bool:
+        self.clear()
+        self._registered_at = self._server.absences()
+        return bool(self._register())
+
+
+class Transfers:
+    """Of one worker."""
+
+    def __init__(self, adapter: Any) -> None:
+        self._adapter = adapter
+        self._server = _Server(adapter._server_url)
+        adapter._health_event = _Health(adapter, self._server)
+        self._absences_seen = 0
         self._orphans: WeakSet[Any] = WeakSet()  # Sent to a server that has ended since.
 
     def note_orphans(self) -> None:
         """Also before a transfer begins, so that it is not taken for one of an earlier server."""
-        was_gone = self._is_server_gone
-        while self._news.poll(0):
-            event = recv_monitor_message(self._news)["event"]
-            self._is_server_gone = event == _CONNECT_FAILED
-            was_gone |= self._is_server_gone
-        if was_gone:
+        if (absences := self._server.absences()) != self._absences_seen:
+            self._absences_seen = absences
             self._orphans.update(self._futures())
 
     @contextmanager
@@ -83,8 +127,7 @@ class Transfers:
         return True
 
     def close(self) -> None:
-        self._news.close(linger=0)
-        self._socket.close(linger=0)
+        self._server.close()
 
     def _futures(self) -> list[Any]:
         loads = [future for future, _ in self._adapter.retrieve_futures.values()]

@@ -92,7 +92,7 @@ class LostLoads:
         pages = self._allocate(request, *args, **kwargs)
         if pages is not None:
             self._too_large.pop(request.request_id, None)  # It may wait on, for its load.
-        elif request.status != RequestStatus.RUNNING and self._kept:
+        elif request.status != RequestStatus.RUNNING and self.kept_pages():
             self._too_large[request.request_id] = self._tables.block_pool.get_num_free_blocks()
         return pages
 
@@ -100,7 +100,7 @@ class LostLoads:
         """vLLM serves nobody behind a request that does not fit, and a stall may never end."""
         if not self._is_unblocked(request):
             return False
-        if not self._kept:
+        if self._too_large and not self.kept_pages():
             self._too_large.clear()
         too_few = self._too_large.get(request.request_id)
         return too_few is None or self._tables.block_pool.get_num_free_blocks() > too_few

@@ -81,7 +81,8 @@ class Saves:
 
     def will_free_pages(self) -> bool:
         """Asked when vLLM has run out of pages."""
-        pages = (page for save in self._saves.values() for page in save.held_pages)
+        awaited = (save for save in self._saves.values() if not save.is_given_up)
+        pages = (page for save in awaited for page in save.held_pages)
         will_free = any(page.ref_cnt == 1 for page in pages)
         self._quarantine.is_urgent |= will_free and not self._quarantine.is_empty()
         return will_free
