@@ -126,6 +126,8 @@ it, unless a new client would trust the view.
 The first fix had no such gap: it always hid from older clients what a new one would verify. That was [bug 780](bug-780-older-clients-lost-their-hits.md). To hide at each handshake would bring
 that back for moments.
 
+No other way is left. Both releases get the same handover before they say a word, and a hit of 0.1 runs none of the owner's code. So whatever keeps 0.1 from its first hit keeps 0.2 from it too.
+
 **Cost.** Clients of 0.1 have no hits, and share one thread's checksums. The first fix was timed; a client of 0.2 now pays only for the puts.
 A client of 0.2, with one owner that does not trust its memory, on a busy machine. Medians of 40, in three alternate runs:
 

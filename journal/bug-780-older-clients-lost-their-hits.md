@@ -9,6 +9,8 @@ and readers waited for each other's checks (783).
 
 **Fix.** It hides only while a client of 0.1 is attached and none of 0.2, and verifies only for 0.1. For 0.2 this gives up a part of [K16](bug-K16-values-that-share-a-checksum.md#older-clients) again.
 
-**Open** for clients of 0.1, as bug 781. They would otherwise give any changed bytes, which is worse.
+A client of 0.1 asks for its second view, so its owner charges it nothing for a copy that it already leases.
 
-**Tests.** `test_older_clients_hits.py`, whose `test_a_client_of_0_1_views_a_value_twice` is expected to fail.
+**Open** for the streams of 0.1, as bug 781. They take each early block as a hit, and hits cannot be verified. To undo the hiding would give any changed bytes again, which is worse than the wait.
+
+**Tests.** `test_older_clients_hits.py`, whose `test_a_stream_of_0_1_gives_a_local_block_at_once` is expected to fail.

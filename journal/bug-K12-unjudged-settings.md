@@ -15,7 +15,7 @@ Keys now cover the libraries too: NumPy, Numba, and each installed package that 
 
 At the end of the start, the modules and classes of the engine and its libraries are searched for functions and classes from a package that none of them imports, and for a `def` that a builtin, a neighbor or a `partial` has displaced. Each is named by its instructions, its file and the numbers that it was made with. With 6,500 to 8,400 modules imported, the search found nothing in either vLLM or in SGLang.
 
-**What stays.** No key sees a patch of data: a constant, a table, the tensor that a hook adds, or PyTorch's own table of kernels. Modules keep ranks, ports and caches in just the same way, so to name their data would part all servers. A probe's output would show most such patches, but it need not be the same twice on a GPU; it was not built. Also unseen are a library's own patch that a launcher switches on, a system library, and a function that is patched after the start, since the search takes too long for each check.
+**What stays.** No key sees a patch of data: a constant, a table, the tensor that a hook adds, or PyTorch's own table of kernels. Modules keep ranks, ports and caches in just the same way, so to name their data would part all servers. A probe's output would show most such patches, but it need not be the same twice on a GPU; it was not built. Nor was a comparison of each module's data with its source: it could judge only literals, and would take a setting that the engine assigns for a patch. Also unseen are a library's own patch that a launcher switches on, a system library, and a function that is patched after the start, since the search takes too long for each check.
 
 **The cost.** Requests with different `extra_args` share no page, even in vLLM's own cache. Each worker hashes about 2 GB at its start, which took 8 s of a core, and searches for another second. Two builds of one version no longer share, nor do two versions of Transformers.
 

@@ -46,3 +46,6 @@ They know only the CRC32C, so their owner does the rest.
 - A value from before `upgrade finish`. Format 11's records have no room for the second CRC, and to take it later would vouch for whatever lies there by then.
 - A reader of 0.2, or one of 0.1 whose owner trusts its memory. To verify for 0.2 was built, and worked. It was undone, since it took away every local hit, and that
   [broke programs in plain use](bug-780-older-clients-lost-their-hits.md).
+
+Neither can be closed. All that was recorded of an older value is its length and CRC32C, which both values have. To compare its holders' copies would narrow the gap, but not for a single copy, and of two that
+differ neither is known to be right. And a hit of 0.2 runs only released code.

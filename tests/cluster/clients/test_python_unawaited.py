@@ -115,6 +115,13 @@ async def through_a_queue(make):
     await cancelled_soon(task)
 
 
+async def in_an_eager_task(make):
+    if not hasattr(asyncio, "eager_task_factory"):
+        pytest.skip("it needs Python 3.12")
+    loop = asyncio.get_running_loop()
+    await cancelled_soon(asyncio.eager_task_factory(loop, never_getting_to(make())))
+
+
 async def beside_an_onlooker(make):
     async def show_progress(calls):
         while not all(call.done() for call in calls):
@@ -227,6 +234,7 @@ def test_a_shielded_task_finishes_the_calls_that_it_was_given(store, buffers, ca
     ("cancelled", "tidies_up"),
     [(each, True) for each in END_THEM]
     + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
+    + [pytest.param(in_an_eager_task, True, marks=known_bug("K15"))]
     + [pytest.param(each, True, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
     + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
 )
