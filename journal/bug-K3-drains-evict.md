@@ -28,3 +28,6 @@ If the pins cannot all fit, no rule keeps O5. They then stop at 80% while the ow
 And a pin's last live copy must move, even to a full disk, since a machine that goes for good sends the same signal. So owners with full disks that stop in turn still evict for those. Stopped together, they move none.
 
 **Not chosen.** Leaving a pin on two closed disks: two machines that go for good would take it. A third, passing holder: the last owner of a shutdown would still have to write the pin, for the same reason.
+
+**Still open.** Three owners that are 85% full passed with the first fix, and the test was lowered to 64% for the second, since two pools hold only 67% of three.
+O4 has no such limit. So `test_a_rolling_restart_of_a_full_fleet_evicts_nothing` keeps that case, and is expected to fail.
