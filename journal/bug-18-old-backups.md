@@ -101,6 +101,21 @@ A backup elects if no owner that is heard has a record of anything later:
 - The records were emptied, by `--fresh` or with the host, or put back too. Or their owners have been off since the backup, and those that know better are out of reach.
 - The power failed, and all writes since the backup fell into its last second, and nobody who is heard had synced them. They were then saves, or such puts, or the tool's `namespace clear`, or their owner's folder was slow or failing, or their deadline came first.
 
-In the first case [the two runs](roll-call.md#a-backup-whose-witnesses-are-all-gone) are alike in every disk and message. To count no owner without a record would only make each power cut of stateless hosts need a person,
-who could tell no better. The second could be closed, but only if saves waited too, and a hung system disk stopped its host's writes.
-`test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records` shows the first, and is expected to fail.
+**In the first case no fix is possible.** [The two runs](roll-call.md#a-backup-whose-witnesses-are-all-gone) are alike in every disk and message, and in one of them the masters must serve.
+
+| What might tell them apart | Why it does not |
+|---|---|
+| Count no owner that lacks a record | Each power cut of stateless hosts would need a person, who could tell no better. Records that were put back, or whose owners were off, still pass. |
+| The age of the disk's last entry | A power cut can last as long as a backup is old. |
+| The files' inodes or times of birth | A volume's snapshot keeps them, and an honest move to another drive changes them. |
+| Wait for every listed owner | Those that know better may have joined since the backup. |
+| A counter outside the fleet | That is one more witness, which can be lost or restored like the others. |
+
+**The second is a trade, and not a proof.** We know of two fixes, and built neither.
+
+| Fix | Price |
+|---|---|
+| Every write waits for the record's sync, however long | Each save waits for a sync of the system's disk, and a hung one stops its host's writes. |
+| An owner syncs "I may have seen more" before it writes, and abstains if it boots with that | Each power cut under load needs a person, who could tell no better. |
+
+`test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records` shows the first case, and `test_a_power_cut_takes_no_save_from_the_record` the second. Both must fail in every run.

@@ -55,3 +55,12 @@ Somebody who had written none of them read every test, model and promise that lo
 | `test_no_node_can_join_or_take_anothers_name` asks for the status until it is answered. | It compares the same incarnations, and was never about time. |
 
 The tests of bug 354 and of encrypted links have moved to `test_unread_disks.py` and `test_encryption.py`. The rest are as strict or stricter, or follow a change that its bug's file explains.
+
+## Tests that failed on overloaded cores
+
+Each had failed once, with no record kept. So these are the failures that we could bring about on three cores, which need not be the first ones.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `test_pins_are_repaired_from_a_holder_behind_a_slow_link` | 3 of 12, beside 16 other fleets | A poll got `Retry` from an overloaded master, as it may. | That counts as "not yet", within the same minute. |
+| `test_pins_spread_again_when_an_owner_is_back` | None of 80 with 16 at once. 9 of 72 with 24 at once, beside two runs of `hot-prefix`. | In four, a poll got no status in time, and raised `KeyError`. Four starved in their set-up, and one ran out of pytest's time. | No status counts as "not yet". |

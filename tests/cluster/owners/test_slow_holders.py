@@ -1,5 +1,8 @@
 """Bug 502: owners that repair from one slow holder take turns, or none would ever finish."""
 
+from contextlib import suppress
+
+import poolkv
 from harness import MIB, payload, put_eventually, wait_until
 from hosts import masters_at
 from network import throttled_toward
@@ -23,7 +26,9 @@ def test_pins_are_repaired_from_a_holder_behind_a_slow_link(hosts):
     watcher = hosts.connect(others[0])
 
     def are_repaired() -> bool:
-        return not any(lost.name in watcher.where(key).owners for key in keys)
+        with suppress(poolkv.Retry):  # A master that is short of cores may shed a lookup.
+            return not any(lost.name in watcher.where(key).owners for key in keys)
+        return False
 
     with throttled_toward(slow.address, "100mbit", "src"):
         lost.kill()

@@ -1,39 +1,85 @@
-"""Cache-only owners that have left in order hold up no master's restart (bug 813)."""
+"""Bugs 813 and 870: cache-only owners that have come and gone."""
+
+from contextlib import suppress
 
 import pytest
+from changing_fleet import KEYS, ChangingFleet
+from roll_calls import assert_none_elects, paused
 
-from harness import free_port, running, wait_until
+import poolkv
+from harness import PATIENCE, Node, wait_until
+from hosts import Hosts
 from known_bugs import known_bug, promise
-from reboots import Start
+from network import between, dropping
+
+
+@pytest.fixture
+def fleet(hosts: Hosts) -> ChangingFleet:
+    return ChangingFleet(hosts, "a", 2)
+
+
+def await_state(fleet: ChangingFleet, owners: list[Node], state: str) -> None:
+    wanted = {(owner.name, state) for owner in owners}
+    wait_until(
+        lambda: wanted <= {(it["name"], it["state"]) for it in fleet.status().get("owners", [])},
+        f"they are {state}",
+    )
+
+
+def start_routers(fleet: ChangingFleet, count: int) -> list[Node]:
+    routers = [fleet.hosts.start_owner(2 + it, fleet.listed, "--cache-only") for it in range(count)]
+    for router in routers:
+        fleet.await_health(router.name)
+    return routers
+
+
+def come_and_go(fleet: ChangingFleet, count: int) -> list[Node]:
+    routers = start_routers(fleet, count)
+    for router in routers:
+        router.terminate()
+    await_state(fleet, routers, "silent")
+    return routers
 
 
 @pytest.mark.parametrize("departed", [1, pytest.param(3, marks=known_bug(813))])
-def test_a_master_restarts_after_routers_have_left(start_cluster: Start, departed: int) -> None:
-    fleet = start_cluster(masters=1, owners=2, pool_mib=32, flags=("--shards", 2))
-
-    def await_state(name: str, state: str) -> None:
-        wait_until(
-            lambda: any((o["name"], o["state"]) == (name, state) for o in fleet.status()["owners"]),
-            f"{name} is {state}",
-        )
-
-    for name in (f"router{number}" for number in range(departed)):
-        argv = list(fleet.owners[0].argv)
-        for flag, value in {
-            "--name": name,
-            "--socket": f"{fleet.dir}/{name}.sock",
-            "--listen": f"127.0.0.1:{free_port()}",
-            "--http": f"127.0.0.1:{free_port()}",
-        }.items():
-            argv[argv.index(flag) + 1] = value
-        with running(*argv, "--cache-only") as router:
-            await_state(name, "live")
-            router.terminate()
-            assert router.wait() == 0
-        await_state(name, "silent")
-
-    (master,) = fleet.masters
+def test_a_master_restarts_after_routers_have_left(fleet: ChangingFleet, departed: int) -> None:
+    come_and_go(fleet, departed)
+    master = fleet.nodes["a"]
     master.terminate()
     master.restart()
     with promise():
         wait_until(master.is_ready, "the master serves", 15)
+
+
+def test_a_backup_awaits_routers_that_may_have_returned(fleet: ChangingFleet) -> None:
+    """The master reads and hears the same as if it had only crashed after they had left."""
+    fleet.put("deleted")
+    routers = come_and_go(fleet, 3)
+    master = fleet.nodes["a"]
+    cuts = [rule for holder in fleet.owners for rule in between(holder.address, master.address)]
+    with dropping(*cuts):
+        fleet.back_up("a")
+        for router in routers:
+            router.restart()
+        await_state(fleet, routers, "live")
+        fleet.hosts.connect(routers[0]).delete(KEYS[0], timeout=PATIENCE)
+        fleet.restore("a")
+
+    with paused(routers):
+        fleet.start("a")
+        with suppress(poolkv.Retry):
+            assert fleet.reader.get(KEYS[0], timeout=10) is None
+        assert_none_elects(fleet.nodes["a"])
+
+
+def test_wait_passes_beside_a_router_that_has_left(fleet: ChangingFleet) -> None:
+    (router,) = come_and_go(fleet, 1)
+    fleet.await_health(fleet.owners[0].name)
+    assert any("have left" in it and router.name in it for it in fleet.status()["warnings"])
+    assert "no live node named" in fleet.tool("wait", router.name, "--timeout", "3s").stderr
+
+
+def test_a_router_that_has_crashed_is_a_problem(fleet: ChangingFleet) -> None:
+    (router,) = start_routers(fleet, 1)
+    router.kill()
+    wait_until(lambda: f"silent owners: {router.name}" in fleet.problems(), "it is missed")

@@ -205,12 +205,24 @@ def test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records(host
             fleet.assert_no_wrong_answer("saved")
 
 
-@known_bug(18, by_a_race=True)
+@known_bug(18)
 def test_a_power_cut_takes_no_save_from_the_record(fleet: ChangingFleet, memory: Path) -> None:
+    """The power fails as a save returns. Some saves meet the sync that comes each second."""
+
+    def synced() -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in memory.glob("*.synced")}
+
     fleet.put("old")
-    fleet.back_up("a")
-    fleet.writer.put("saved", b"waits for no sync", if_absent=True, timeout=PATIENCE)
+    for attempt in range(20):
+        shutil.rmtree(fleet.hosts.dir / "a-backup", ignore_errors=True)
+        before = synced()
+        fleet.back_up("a")
+        fleet.writer.put(f"saved/{attempt}", b"waits for no sync", if_absent=True, timeout=PATIENCE)
+        if (at_the_cut := synced()) == before:
+            break
     crash(fleet.owners)
+    for file in synced():
+        file.write_bytes(at_the_cut.get(file, b""))
     take_back_unsynced(memory)
     fleet.restore("a")
 

@@ -61,7 +61,9 @@ def test_an_empty_owner_that_can_fetch_nothing_does_not_draw_every_repair(hosts)
 
 
 def pinned_shares(hosts):
-    return [each["pinned_bytes"] / each["pool_bytes"] for each in hosts.status(MASTERS)["owners"]]
+    """Empty if no master answers in time."""
+    owners = hosts.status(MASTERS).get("owners", [])
+    return [each["pinned_bytes"] / each["pool_bytes"] for each in owners]
 
 
 @contextmanager
