@@ -17,6 +17,7 @@ The p99 is within the old range, though its median is 5% higher. The slowest res
 ## Availability and formats
 
 - Values whose holders' disks are all unread give `Retry`, and `poolkv wait` fails, until an operator acts.
+- While a namespace has a quota, the root's leader asks the other leaders for their usage ten times a second.
 - A roll call waits for owners whose disks hang or are of an unknown fleet, and for every listed master.
 - A reboot waits without limit for an owner that has last copies.
 - While an owner is away, pins under a quota wait for 8 s after each change of the root's leader.

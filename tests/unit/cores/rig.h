@@ -131,7 +131,6 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
     return is_believing_;
   }
   bool leads_by_failover(GroupId /*group*/) const override { return false; }
-  Time last_in_step(GroupId /*group*/) const override { return now_; }
   bool is_in_step(GroupId /*group*/, Time /*now*/) const override { return true; }
   CommitHistory commit_history(GroupId /*group*/) const override { return {}; }
   void witness(GroupId /*group*/, std::vector<ObservedCommit> /*observed_commits*/) override {}

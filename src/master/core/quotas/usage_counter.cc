@@ -3,12 +3,6 @@
 #include "base/format_mark.h"
 
 namespace poolkv::master {
-namespace {
-
-// How far behind a follower may be, and count as in step.
-constexpr Duration kFollowersLag = 150ms;
-
-}  // namespace
 
 std::optional<FleetUsage> UsageCounter::step(const std::map<GroupId, Shard&>& shards,
                                              const Context& context, Time now) {
@@ -48,12 +42,12 @@ UsageCounter::AsOf UsageCounter::ask(const std::map<GroupId, Shard&>& shards,
   for (size_t number = 1; number <= context.fleet.facts().settings.shards; ++number) {
     const auto id = static_cast<GroupId>(number);
     latest_.try_emplace(id);
-    if (!shards.contains(id) || !groups.is_in_step(id, now)) {
+    if (!shards.contains(id) || !groups.is_sure_leader(id, now)) {
       elsewhere.shards.push_back(id);
       continue;
     }
     shards.at(id).ask_for_count();
-    here[id] = groups.is_sure_leader(id, now) ? now : groups.last_in_step(id) - kFollowersLag;
+    here[id] = now;
   }
   if (!elsewhere.shards.empty() && groups.format() >= Format::k11 && questions_.due(now)) {
     groups.broadcast_note(encode_marked(UsageNote{std::move(elsewhere)}, groups.format()));

@@ -8,8 +8,8 @@
 
 namespace poolkv::master {
 
-// Counts the fleet's usage in this master's own replicas, and asks the leaders of any shards that
-// it lacks. So no failure of an owner changes the count.
+// Counts the fleet's usage in the shards that this master leads, and asks the leaders of the rest.
+// A follower cannot tell how old its state is. No failure of an owner changes the count.
 class UsageCounter {
  public:
   bool is_counting() const { return asked_.has_value(); }
@@ -24,7 +24,7 @@ class UsageCounter {
   AsOf ask(const std::map<GroupId, Shard&>& shards, const Context& context, Time now);
   void take(GroupId shard, FleetUsage count);
 
-  std::optional<AsOf> asked_;             // Of the replicas here.
+  std::optional<AsOf> asked_;             // Of the shards that are led here.
   std::map<GroupId, FleetUsage> latest_;  // Of each of the fleet's shards.
   Ticker questions_{100ms};
 };

@@ -1,4 +1,4 @@
-// How the root's leader learns of the usage in the shards of which it has no replica.
+// How the root's leader learns of the usage in the shards that it does not lead.
 #pragma once
 
 #include <variant>
