@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The tests.** `test_running_requests_are_preempted_beside_a_given_up_store` and `test_a_request_that_does_not_fit_beside_it_holds_up_no_other`
+**The tests.** `test_running_requests_are_preempted_beside_a_given_up_store` and `test_a_request_that_does_not_fit_beside_it_holds_up_no_other`. The second also passed in its one run without the fix, so it proves little.
