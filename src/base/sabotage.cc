@@ -84,7 +84,6 @@ Safeguard named(std::string_view name) {
       {"doubt-records-after-loss", Safeguard::kDoubtRecordsAfterLoss},
       {"keep-doubt", Safeguard::kKeepDoubt},
       {"write-in-laps", Safeguard::kWriteInLaps},
-      {"give-up-drain-at-shutdown", Safeguard::kGiveUpDrainAtShutdown},
       {"claim-twins-at-shutdown", Safeguard::kClaimTwinsAtShutdown},
       {"write-out-before-going", Safeguard::kWriteOutBeforeGoing},
       {"move-pins-at-shutdown", Safeguard::kMovePinsAtShutdown},

@@ -170,8 +170,7 @@ enum class Safeguard {
   kNoteLateRepairs,        // but for what repair has brought that one since.
   kDoubtRecordsAfterLoss,  // Without masters, no record counts that is older than a death.
   kWriteInLaps,            // What has found no room on that disk is tried again.
-  kGiveUpDrainAtShutdown,  // An ordered drain does not outlast the fleet's shutdown,
-  kClaimTwinsAtShutdown,   // nor does a disk that is in doubt.
+  kClaimTwinsAtShutdown,   // A disk that is in doubt holds up no shutdown.
   // What stops and repairs may cost the others.
   kExpectStoppedBack,  // An owner that may be restarting crowds no pool with pins that cannot fit.
   kEvictForCopies,     // A stop leaves every value all its copies, even in a full fleet.

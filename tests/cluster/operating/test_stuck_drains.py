@@ -1,4 +1,4 @@
-"""A drain that cannot end holds up neither a restart nor a power-off (bugs 723 and 811)."""
+"""A drain that cannot end loses nothing (bug 811), and holds up no restart or power-off (723)."""
 
 import os
 import signal
@@ -6,13 +6,16 @@ import time
 
 import pytest
 
-from harness import metric, payload, put_eventually, run, wait_until
+from harness import Node, metric, payload, put_eventually, run, wait_until
+from hosts import Hosts, masters_at
+from known_bugs import known_bug, promise
+from network import between, dropping
 from reboots import Start, boot, contents, put_on_disks, shut_down, start_with_disks
 
-DRAINED = pytest.mark.parametrize("drained", [False, True])
+MASTERS = masters_at("m0")
 
 
-@DRAINED
+@pytest.mark.parametrize("drained", [False, True])
 def test_a_restart_cancels_a_drain_that_is_stuck(start_cluster: Start, drained: bool) -> None:
     flags = ("--shards", 2, "--owner-flags=--drain-timeout 2s")
     fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, flags=flags)
@@ -32,7 +35,7 @@ def test_a_restart_cancels_a_drain_that_is_stuck(start_cluster: Start, drained: 
     assert contents(owner, values) == values
 
 
-@DRAINED
+@pytest.mark.parametrize("drained", [False, pytest.param(True, marks=known_bug(723))])
 def test_a_host_with_a_sound_disk_powers_off_last(start_cluster: Start, drained: bool) -> None:
     fleet = start_with_disks(start_cluster, "64MiB", masters=3, flags="--drain-timeout 2s")
     last, first = fleet.owners
@@ -46,7 +49,8 @@ def test_a_host_with_a_sound_disk_powers_off_last(start_cluster: Start, drained:
     wait_until(lambda: not last.is_ready(), "its leases have ended")
 
     os.kill(last.pid, signal.SIGTERM)
-    wait_until(lambda: not last.is_running(), "the last owner has stopped", 30)
+    with promise():
+        wait_until(lambda: not last.is_running(), "the last owner has stopped", 30)
     last.exit_status()
     boot([*fleet.masters[1:], *fleet.owners])
     assert contents(last, values) == values
@@ -74,7 +78,37 @@ def test_a_retired_owner_takes_no_last_copy_along(start_cluster: Start, other_dr
         time.sleep(5)
         assert retired.is_running(), "it left though the other runs on"
         shut_down([other])
-    wait_until(lambda: not retired.is_running(), "it stops with the fleet", 30)
+    time.sleep(5)
+    assert retired.is_running(), "it left though it may only be cut off"
+
+    os.kill(retired.pid, signal.SIGINT)
     retired.exit_status()
     boot([*fleet.masters, *fleet.owners])
     assert contents(other, pins) == pins
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_nor_does_it_if_it_is_cut_off_beside_a_reboot(hosts: Hosts, is_cut_off: bool) -> None:
+    def start_owner(host: int) -> Node:
+        disk = ("--disk", hosts.dir / f"disk{host}", "--disk-size", "64MiB")
+        return hosts.start_owner(host, MASTERS, *disk, "--drain-timeout", "2s", pool_mib=32)
+
+    hosts.found(MASTERS, "--shards", 2, "--replicas", 1)
+    retired, other = start_owner(0), start_owner(1)
+    wait_until(lambda: retired.is_ready() and other.is_ready(), "both serve")
+    stores = [hosts.connect(retired), hosts.connect(other)]
+    pins = {f"pin {number}": payload(number, 500_000) for number in range(80)}
+    for number, (key, value) in enumerate(pins.items()):
+        put_eventually(stores[number % 2], key, value, pin=True)
+    done = hosts.tool(MASTERS, "drain", retired.name, "--timeout", "1s")
+    assert "is still leaving" in done.stderr
+    shut_down([other])
+
+    os.kill(retired.pid, signal.SIGTERM)
+    with dropping(*(between(retired.address, MASTERS["m0"]) if is_cut_off else ())):
+        time.sleep(20)  # Its time for moves ends, and it gives its link up.
+    boot([other])
+    start_owner(2)
+    assert retired.exit_status() == 0
+    assert hosts.tool(MASTERS, "remove", retired.name).returncode == 0
+    assert [key for key, value in contents(other, pins).items() if value != pins[key]] == []

@@ -95,8 +95,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards abstain-while-opening abstain-while-unread know-older-saves)
   list(APPEND tests FleetSelector.AbstainsUntilItsDisk* FleetSelector.AbstainsUntilItsRecord*
                     DiskTier.AHoldersSave*)
-  list(APPEND safeguards give-up-drain-at-shutdown claim-twins-at-shutdown)
-  list(APPEND tests *.AnOrderedDrainEndsWith* *.HeirsWithDisksInDoubt*)
+  list(APPEND safeguards claim-twins-at-shutdown)
+  list(APPEND tests *.HeirsWithDisksInDoubt*)
   list(APPEND safeguards write-pins-ahead reserve-for-pins mark-later-pins yield-found-rows spare-found-pins)
   list(APPEND tests MovingPins.LeaveOneDisk* DurablePins.KeepTheirRoom* DurablePins.KeepItThough*
                     DurablePins.AreWrittenTo* DurablePins.DoNotGiveWay*)

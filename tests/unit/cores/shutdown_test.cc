@@ -186,8 +186,9 @@ TEST_F(HardStopsWithKeepers, HeirsWithDisksInDoubtShutDownAndKeepTheDoubt) {
   expect_latest_on_both_disks(last_);
 }
 
-TEST_F(HardStopsWithKeepers, AnOrderedDrainEndsWithTheFleetAndNotWithAnAbsence) {
-  put_more(8);  // Nobody reads these back, so only its own disk lets it go.
+// It cannot tell that from the fleet's shutdown, and its own host may be about to go for good.
+TEST_F(HardStopsWithKeepers, AnOrderedDrainOutlastsACutBesideAReboot) {
+  put_more(8);  // Nobody reads these back.
   write_nothing_more();
   put_more(8);
   rig_.give({protocol::Action::kDrainOwner,
@@ -196,12 +197,11 @@ TEST_F(HardStopsWithKeepers, AnOrderedDrainEndsWithTheFleetAndNotWithAnAbsence) 
   EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
   rig_.restart(1, {});
   rig_.pass(1s);
-  lose_masters(0);
-  lose_masters(1);
   ASSERT_TRUE(goes(1));
+  rig_.pass(1s);
+  lose_masters(0);
   rig_.pass(2s);  // Its last answer is no longer recent.
-  ASSERT_TRUE(goes(0, 5s, /*is_overdue=*/true));
-  expect_latest_on_both_disks(last_);
+  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
 }
 
 class HardStopsOnSmallDisks : public HardStops {

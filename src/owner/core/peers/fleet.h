@@ -38,10 +38,7 @@ class Fleet {
   bool is_stopping() const { return is_told_to_stop_ || is_leaving(); }
   // By an order, or for want of a disk that a successor could reclaim. The root never forgets that.
   bool is_leaving() const;
-  bool is_shutting_down() const {
-    return is_told_to_stop_ && (!is_leaving() || has_given_up_drain_);
-  }
-  void give_up_drain() { has_given_up_drain_ = true; }
+  bool is_shutting_down() const { return is_told_to_stop_ && !is_leaving(); }
   // In a shutdown only pins move away, except while the disk is bypassed.
   void bypass_disk(bool bypasses) { bypasses_disk_ = bypasses; }
   bool leaves_values_on_disk() const { return is_shutting_down() && !bypasses_disk_; }
@@ -149,7 +146,6 @@ class Fleet {
   bool is_told_to_stop_ = false;
   bool was_retiring_ = false;
   bool is_stuck_ = false;
-  bool has_given_up_drain_ = false;
   bool bypasses_disk_ = false;
   bool fenced_ = false;
   bool has_resigned_ = false;

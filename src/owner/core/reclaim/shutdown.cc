@@ -75,13 +75,7 @@ void Shutdown::step(bool is_overdue) {
   const bool does_nobody_take =
       is_fleet_stopping() || (is_overdue && (is_moving_stuck || drain_.can_nobody_take()));
 
-  // No ordered drain can end once all the others have been told to stop.
-  if (is_overdue && fleet_.is_leaving() && disk_.outlives_run() && !fleet_.is_any_taker_away() &&
-      drain_.do_all_others_stop() && enforced(Safeguard::kGiveUpDrainAtShutdown)) {
-    fleet_.give_up_drain();
-    fleet_.set_stuck(false);
-  }
-  if (is_moving_stuck && is_overdue && !fleet_.is_shutting_down()) {
+  if (is_moving_stuck && is_overdue && fleet_.is_leaving()) {
     fleet_.set_stuck(true);
   }
   if (is_writing_stuck || !disk_.is_sound()) {

@@ -15,10 +15,6 @@ constexpr size_t kPlacesPerRound = 32768;
 // For each partner. Saves wait in the same line there, and a whole fleet may be stopping.
 constexpr size_t kMostBeingVerified = 4;
 
-bool is_present_holder(const protocol::Member& member) {
-  return member.state != protocol::OwnerState::kSilent && !*member.identity.is_cache_only;
-}
-
 }  // namespace
 
 void GracefulStop::begin() {
@@ -42,20 +38,11 @@ void GracefulStop::tell_everyone() {
   if (!tellings_.due(context_.now)) {
     return;
   }
-  for (const protocol::Member& member : fleet_.members()) {  // One that drains waits for it too.
-    if (member.incarnation != context_.self && is_present_holder(member)) {
-      ask(member.incarnation, {});
+  for (const Incarnation owner : fleet_.live_owners()) {
+    if (owner != context_.self) {
+      ask(owner, {});
     }
   }
-}
-
-// An owner that has only an order to drain runs on. Masters that serve could remove this one.
-bool GracefulStop::do_all_others_stop() const {
-  const auto stops = [&](const protocol::Member& member) {
-    return member.incarnation == context_.self || !is_present_holder(member) ||
-           member.pool->is_shutting_down || stopping_.contains(member.incarnation);
-  };
-  return fleet_.is_without_masters() && std::ranges::all_of(fleet_.members(), stops);
 }
 
 bool GracefulStop::can_nobody_take() const {

@@ -36,7 +36,6 @@ class GracefulStop {
   void ask_others();
   // For when no master can tell the others that it stops, nor it that they do.
   void tell_everyone();
-  bool do_all_others_stop() const;
   // Whether each owner that took copies has said that it stops, or that it has no masters either.
   bool can_nobody_take() const;
   void on_leaving(const protocol::Leaving& leaving);
