@@ -5,7 +5,9 @@ pool, or on a network disk that is briefly away. No device loses what it has ack
 """
 
 import ctypes
+import fcntl
 import os
+import struct
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -15,6 +17,7 @@ from pathlib import Path
 from network import needs_root
 
 _CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
+_EXT4_IOC_SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 _OWN_TABLES = "11m"  # The start of a volume, with the file system's tables and its journal.
 _libc = ctypes.CDLL(None)
 
@@ -49,6 +52,13 @@ def frozen(volume: Path) -> Iterator[None]:
         _shell("fsfreeze", "--unfreeze", volume)
 
 
+def lose_what_is_unsynced(volume: Path) -> None:
+    assert volume.is_mount(), "it would shut down the filesystem around it"
+    folder = os.open(volume, os.O_RDONLY)
+    fcntl.ioctl(folder, _EXT4_IOC_SHUTDOWN, _WITHOUT_FLUSHING)
+    os.close(folder)
+
+
 class ThinStore:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -62,6 +72,9 @@ class ThinStore:
         _shell("fallocate", "-l", _OWN_TABLES, image)
         at.mkdir()
         self._mount(at)
+
+    def image_of(self, volume: Path) -> Path:
+        return self._images[volume]
 
     def reboot(self, volume: Path) -> None:
         """Cleanly: all that the kernel thinks is unwritten is written, and its cache is gone."""

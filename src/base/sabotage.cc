@@ -68,6 +68,7 @@ Safeguard named(std::string_view name) {
       {"keep-rows-of-pool", Safeguard::kKeepRowsOfPool},
       {"move-pins-on-disk", Safeguard::kMovePinsOnDisk},
       {"keep-moved-rows", Safeguard::kKeepMovedRows},
+      {"keep-moved-pages", Safeguard::kKeepMovedPages},
       {"write-pins-ahead", Safeguard::kWritePinsAhead},
       {"reserve-for-pins", Safeguard::kReserveForPins},
       {"mark-later-pins", Safeguard::kMarkLaterPins},

@@ -127,6 +127,7 @@ enum class Safeguard {
   kScrubDisk,          // Every copy there is checked now and then.
   kMovePinsOnDisk,     // Small pins make way for a large one,
   kKeepMovedRows,      // and keep their rows until the new ones are durable.
+  kKeepMovedPages,     // Its old pages stay until the clear of that row is durable.
   kWritePinsAhead,     // A pin is durable on its new holder's disk before it leaves the old one's.
   kReserveForPins,     // Nothing new takes the pool's room for pins that are only on the disk.
   kMarkLaterPins,      // A value that is pinned after it was written gets a row that says so.

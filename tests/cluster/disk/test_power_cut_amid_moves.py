@@ -1,28 +1,17 @@
 """A pin's durable copy is given up only once the one that replaces it is durable (bug 703)."""
 
-import fcntl
 import os
 import signal
-import struct
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import KIB, Cluster, metric, payload, put_eventually, run, wait_until
 from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
-from volumes import thin_store
+from volumes import lose_what_is_unsynced, thin_store
 
 PINS = {f"pin {number}": payload(number, 64 * KIB) for number in range(120)}
-EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
-
-
-def lose_what_is_unsynced(volume: Path) -> None:
-    folder = os.open(volume, os.O_RDONLY)
-    assert volume.is_mount(), "it would shut down the filesystem around it"
-    fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
-    os.close(folder)
 
 
 def test_old_pins_outlast_a_power_cut_during_a_shutdown(start_cluster: Start) -> None:

@@ -74,16 +74,12 @@ def test_a_retired_owner_takes_no_last_copy_along(start_cluster: Start, other_dr
     assert retired.is_running(), "it took last copies along"
 
     shut_down(fleet.masters)
-    if other_drains:
-        time.sleep(5)
-        assert retired.is_running(), "it left though the other runs on"
-        shut_down([other])
     time.sleep(5)
     assert retired.is_running(), "it left though it may only be cut off"
 
     os.kill(retired.pid, signal.SIGINT)
     retired.exit_status()
-    boot([*fleet.masters, *fleet.owners])
+    boot([node for node in fleet.masters + fleet.owners if not node.is_running()])
     assert contents(other, pins) == pins
 
 

@@ -220,6 +220,30 @@ TEST_F(ALargeValueOnAFullDisk, CostsNoPinInAPowerCutThatKeepsOnlyItsNewRow) {
   EXPECT_TRUE(has(pin));
 }
 
+TEST_F(ALargeValueOnAFullDisk, TakesNoPagesOfARowThatAPowerCutCouldBringBack) {
+  const auto share_pages = [](const owner::DiskRow& pin, const owner::DiskRow& large) {
+    const owner::PageRun taken = pin.runs.front();
+    return std::ranges::any_of(large.runs, [&](owner::PageRun run) {
+      return run.first < taken.first + taken.count && taken.first < run.first + run.count;
+    });
+  };
+  MemoryDrive& drive = rig_.drive(0);
+  ASSERT_EQ(rows_of(begin_to_move_a_pin()), 2);
+  std::vector<owner::DiskRow> synced;
+  for (int syncs = 0; syncs < 10 && drive.row_of(key(last_)) == nullptr; ++syncs) {
+    synced = drive.rows();
+    drive.set_holding_syncs(false);
+    drive.work_for(rig_.owner(0), rig_.now());
+    drive.set_holding_syncs(true);
+    rig_.pass(200ms);
+  }
+  const owner::DiskRow* large = drive.row_of(key(last_));
+  ASSERT_NE(large, nullptr);
+  for (const owner::DiskRow& row : synced) {
+    EXPECT_FALSE(row.is_pinned && share_pages(row, *large));
+  }
+}
+
 TEST_F(ALargeValueOnAFullDisk, LeavesNoRowOfAPinThatEndsAsItMoves) {
   const uint64_t pin = begin_to_move_a_pin();
   ASSERT_EQ(rows_of(pin), 2);

@@ -152,6 +152,13 @@ void DiskCopies::reinstate(DiskCopy& superseded) {
   set_stage(superseded, DiskStage::kSaved);
 }
 
+void DiskCopies::on_synced(DiskResult result) {
+  for (; result == DiskResult::kDone && clears_being_synced_ > 0; --clears_being_synced_) {
+    end_operation(at(unsynced_clears_.front()));
+    unsynced_clears_.pop_front();
+  }
+}
+
 void DiskCopies::set_stage(DiskCopy& copy, DiskStage stage) {
   order_.unlist(slot_of(copy));
   add_to_total(copy, -1);
@@ -229,6 +236,9 @@ void DiskCopies::end(DiskCopy& copy) {
   if (superseded_.erase(copy.row.id) == 0) {
     by_value_.erase(copy.row.value.id);
     by_key_.erase({copy.row.value.key, copy.row.id});
+  } else if (enforced(Safeguard::kKeepMovedPages)) {
+    ++copy.operations;
+    unsynced_clears_.push_back(copy.row.id);
   }
   set_stage(copy, DiskStage::kEnded);
   free_if_idle(copy);

@@ -106,6 +106,11 @@ class DiskCopies {
   DiskCopy* move_out_of(PageRun stretch, DiskCopy& copy);
   const absl::btree_set<DiskRowId>& superseded() const { return superseded_; }
   void reinstate(DiskCopy& superseded);
+  // An heir prefers a superseded row, so one that has ended keeps its pages until its clear is
+  // durable.
+  bool awaits_sync() const { return !unsynced_clears_.empty(); }
+  void on_sync_begun() { clears_being_synced_ = unsynced_clears_.size(); }
+  void on_synced(DiskResult result);
   void add_next_at(uint32_t page) { allocator_.resume_at(page); }
   bool has_free_row() const { return !free_rows_.empty(); }
 
@@ -185,6 +190,8 @@ class DiskCopies {
   absl::btree_map<uint32_t, DiskRowId> by_page_;
   absl::btree_set<DiskRowId> evicting_;
   absl::btree_set<DiskRowId> superseded_;
+  std::deque<DiskRowId> unsynced_clears_;  // Each counts as an operation on its copy.
+  size_t clears_being_synced_ = 0;
   absl::btree_set<DiskRowId> unmarked_pins_;
   absl::btree_map<protocol::NamespaceId, absl::btree_set<std::pair<Time, DiskRowId>>>
       found_victims_;

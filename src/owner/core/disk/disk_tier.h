@@ -37,15 +37,23 @@ class DiskTier {
 
   void sync(const DiskLabel& label) {
     write_behind_.finish_moves();
+    copies_.disk().on_sync_begun();
     operations_.sync(label);
   }
   // Whether writes wait for room that only a sync can free, or repairs for that sync itself.
   bool awaits_sync() const {
-    return (write_behind_.awaits_sync() || arriving_pins_.awaits_sync()) && is_working() &&
-           is_durable();
+    return (write_behind_.awaits_sync() || copies_.disk().awaits_sync() ||
+            arriving_pins_.awaits_sync()) &&
+           is_working() && is_durable();
   }
   // False if the operation was that.
-  bool on_done(const DiskCompletion& completion) { return operations_.on_done(completion); }
+  bool on_done(const DiskCompletion& completion) {
+    const bool is_sync = !operations_.on_done(completion);
+    if (is_sync) {
+      copies_.disk().on_synced(completion.result);
+    }
+    return !is_sync;
+  }
   // Calls `done`, never at once, when the copy has been read, or that has failed.
   void check(DiskCopy& copy, std::function<void()> done) { scrubber_.check(copy, std::move(done)); }
   void end_all_cleared() { copies_.end_cleared_on_disk(SIZE_MAX); }
