@@ -12,7 +12,7 @@ from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("kibibytes", [64, pytest.param(2560, marks=known_bug(756))])
+@pytest.mark.parametrize("kibibytes", [64, 2560])
 def test_a_pin_that_is_in_the_way_outlasts_a_power_cut(
     start_cluster: Start, kibibytes: int
 ) -> None:
@@ -44,6 +44,56 @@ def test_a_pin_that_is_in_the_way_outlasts_a_power_cut(
     finally:
         shim.set(None)
     boot([owner])
-    is_kept = contents(owner, ["pin"]) == {"pin": pin}
+    assert contents(owner, ["pin"]) == {"pin": pin}
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+@pytest.mark.parametrize("large_pins", [1, 5])
+def test_the_stop_ends_though_pins_in_the_way_fit_no_gap(
+    start_cluster: Start, large_pins: int, is_pinned: bool
+) -> None:
+    """With five, every stretch has one."""
+    fleet = start_with_disks(start_cluster, "16MiB", owners=1)
+    (owner,) = fleet.owners
+    kept, gaps = {}, []
+    with fleet.connect(0) as store:
+
+        def pin(size: int) -> None:
+            key = f"pin {len(kept)}"
+            kept[key] = payload(key, size)
+            put_eventually(store, key, kept[key], pin=True)
+            wait_until(
+                lambda: metric(owner, "disk_copies") == len(kept) + len(gaps), "it is written"
+            )
+
+        for _ in range(large_pins):
+            pin(MIB)
+            for _ in range((15 * KIB // large_pins - KIB) // 132):
+                gaps.append(f"gap {len(gaps)}")
+                put_on_disks(fleet, [(gaps[-1], bytes(128 * KIB))])
+                pin(KIB)
+        pin(512 * KIB)
+        assert not any(store.delete_many(gaps))
+        kept["large"] = bytes(3584 * KIB)
+        put_eventually(store, "large", kept["large"], pin=is_pinned)
+    shut_down([owner])
+    cut_power(fleet, [])
+    boot([owner])
+    assert contents(owner, kept) == kept
+
+
+@pytest.mark.parametrize("kibibytes", [512, pytest.param(1024, marks=known_bug(850))])
+def test_a_pin_is_written_between_pins_as_large(start_cluster: Start, kibibytes: int) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB", owners=1)
+    (owner,), store = fleet.owners, fleet.connect(0)
+    gaps = [f"gap {number}" for number in range(13)]
+    for number, gap in enumerate(gaps):
+        put_eventually(store, f"before {gap}", bytes(1140 * KIB), pin=True)
+        wait_until(lambda: metric(owner, "disk_copies") > 2 * number, "it is written")  # noqa: B023
+        put_on_disks(fleet, [(gap, bytes(96 * KIB))])
+    assert not any(store.delete_many(gaps))
+    wait_until(lambda: metric(owner, "disk_copies") == len(gaps), "only the pins are left")
+
+    put_eventually(store, "new", bytes(kibibytes * KIB), pin=True)
     with promise():
-        assert is_kept
+        wait_until(lambda: metric(owner, "disk_copies") > len(gaps), "it is written", 20)

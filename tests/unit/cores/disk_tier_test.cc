@@ -228,7 +228,20 @@ TEST_F(ALargeValueOnAFullDisk, TakesNoPagesOfARowThatAPowerCutCouldBringBack) {
     });
   };
   MemoryDrive& drive = rig_.drive(0);
-  ASSERT_EQ(rows_of(begin_to_move_a_pin()), 2);
+  while (rig_.owner(0).copies().disk().free_pages() > drive.pages() / 50) {
+    protocol::Commit pin = rig_.reserve(key(++last_), 1).value();
+    pin.pin = true;
+    ASSERT_TRUE(rig_.call(0, pin));
+    put(++last_);
+  }
+  for (uint64_t gap = 2; gap <= last_; gap += 2) {
+    start_erase(gap);
+  }
+  ++last_;
+  drive.set_holding_syncs(true);
+  put_large_one(/*pin=*/true);
+  ASSERT_EQ(rows_of(last_), 0);
+
   std::vector<owner::DiskRow> synced;
   for (int syncs = 0; syncs < 10 && drive.row_of(key(last_)) == nullptr; ++syncs) {
     synced = drive.rows();

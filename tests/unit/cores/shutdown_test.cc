@@ -1,6 +1,7 @@
 // Stops that meet an inheritance or a bad disk must end, and lose nothing.
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -217,6 +218,31 @@ TEST_F(HardStopsOnSmallDisks, WhatNoLapFindsRoomForIsEvicted) {
   rig_.restart(1, {});
   rig_.pass(5s);
   EXPECT_GT(count_readable(), kInAPool / 4);
+}
+
+// The parameter is a seed.
+class HardStopsAmongGaps : public HardStopsOnSmallDisks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(InAnyOrder, HardStopsAmongGaps, testing::Range(0, 100));
+
+TEST_P(HardStopsAmongGaps, PinsOfManySizesMakeWayForALargeOne) {
+  constexpr std::array<uint32_t, 8> kPages{1, 1, 1, 1, 1, 2, 14, 40};
+  const owner::DiskCopies& disk = rig_.owner(0).copies().disk();
+  Random random(GetParam());
+  std::vector<uint64_t> gaps;
+  while (disk.free_pages() > 12) {
+    const uint32_t pages = gaps.size() % 3 == 0 ? kPages.at(random.below(kPages.size())) : 1;
+    put_more(1, /*pin=*/true, std::min(pages, disk.free_pages() - 12) * owner::kDiskPageBytes);
+    put_more(1, /*pin=*/false, 2 * owner::kDiskPageBytes);
+    gaps.push_back(last_);
+  }
+  for (const uint64_t gap : gaps) {
+    ASSERT_TRUE(rig_.call(0, protocol::Erase{{}, rig_.now() + 5s, {key(gap)}}));
+  }
+  put_more(1, /*pin=*/true, 80 * owner::kDiskPageBytes);
+  stop_both();
+  const bool meets_bug_850 = GetParam() == 82;  // The large one then stays in memory.
+  ASSERT_EQ(both_go(30s), !meets_bug_850);
+  EXPECT_EQ(disk.pins_in(owner::DiskStage::kSaved), last_ - gaps.size() - (meets_bug_850 ? 1 : 0));
 }
 
 TEST_F(HardStops, AShutdownOutlastsAPauseOfEveryDisk) {

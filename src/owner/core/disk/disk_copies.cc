@@ -225,7 +225,7 @@ void DiskCopies::apply_record(const protocol::Record& record, std::optional<Epoc
 }
 
 void DiskCopies::end(DiskCopy& copy) {
-  if (copy.stage == DiskStage::kEnded) {
+  if (copy.stage == DiskStage::kEnded || copy.stage == DiskStage::kFree) {
     return;
   }
   // A row that is being written is cleared when that is over.

@@ -19,7 +19,7 @@ bool DiskEvictor::make_room(uint64_t pages, bool is_for_pin) {
   if (is_scattered && !is_stopping_ && tier_in_turn() != QuotaOrder::Tier::kOverQuota) {
     return false;
   }
-  give_up_stretch();
+  stretch_ = {};
   // A stop cannot wait for a commit for each row that it lacks.
   const bool lacks_rows =
       is_stopping_ && pages > 0 && !disk_.has_free_row() && disk_.by_row().size() >= disk_.pages();
@@ -72,11 +72,12 @@ void DiskEvictor::on_serving(GroupId shard) {
 bool DiskEvictor::clear_stretch(uint32_t pages, bool is_for_pin) {
   if (stretch_.in_the_way.empty() && stretch_.to_move.empty() && pages_coming() == 0) {
     const QuotaOrder::Tier tier = tier_in_turn();
-    std::optional<Stretch> found = find_stretch({{0, pages}, tier}, /*may_move_pins=*/is_stopping_);
+    const PageRun wanted{page_of_next_victim(), pages};
+    std::optional<Stretch> found = find_stretch({wanted, tier}, /*may_move_pins=*/is_stopping_);
     // Any other value can stay in memory, where all that quotas protect has room.
     for (const QuotaOrder::Tier for_pin : {tier, QuotaOrder::Tier::kLast}) {
       if (!found && is_for_pin) {
-        found = find_stretch({{0, pages}, for_pin, enforced(Safeguard::kYieldFoundRows)},
+        found = find_stretch({wanted, for_pin, enforced(Safeguard::kYieldFoundRows)},
                              enforced(Safeguard::kMovePinsOnDisk));
       }
     }
@@ -113,24 +114,50 @@ DiskCopy* DiskEvictor::take_pin_to_move() {
   return nullptr;
 }
 
-// From the next victim on, whose neighbours were written at about its time.
+bool DiskEvictor::on_no_room_for(const DiskCopy& pin) {
+  const Stretch given_up = std::exchange(stretch_, {});
+  if (!is_stopping_) {
+    return false;
+  }
+  size_t& at_last_turn = helped_pins_[pin.row.value.id];
+  if (std::exchange(at_last_turn, helped_pins_.size()) < helped_pins_.size()) {
+    const PageRun next{given_up.pages.first + given_up.pages.count, pin.pages()};
+    stretch_ = find_stretch({next, given_up.tier, given_up.takes_found}, /*may_move_pins=*/true)
+                   .value_or(Stretch{});
+  } else {
+    pages_of_stuck_pin_ = pin.pages();
+  }
+  return true;
+}
+
+// Its neighbours were written at about its time.
+uint32_t DiskEvictor::page_of_next_victim() const {
+  const DiskCopy* victim = disk_.next_victim();
+  return victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0;
+}
+
 std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(const Stretch& wanted,
                                                               bool may_move_pins) const {
   const uint32_t pages = wanted.pages.count;
   const auto from = [&](uint32_t page) {
     return Stretch{{page, pages}, wanted.tier, wanted.takes_found};
   };
-  const DiskCopy* victim = disk_.next_victim();
   const auto& runs = disk_.by_first_page_of_run();
-  Stretch stretch =
-      from(victim != nullptr && victim->pages() > 0 ? victim->row.runs.front().first : 0);
-  auto run = runs.lower_bound(stretch.pages.first);
+  const auto first_page_of = [&](auto run) {
+    return run != runs.end() ? run->first : disk_.pages();
+  };
+  auto run = runs.lower_bound(wanted.pages.first);
+  // The run before that may reach into the wanted pages.
+  Stretch stretch = from(run != runs.begin() ? first_page_of(run) : wanted.pages.first);
   for (uint64_t left = pages + kMostDiskRowsPerStep; left > 0; --left) {
     if (stretch.pages.first + pages > disk_.pages()) {
       stretch = from(0);
       run = runs.begin();
     }
     if (run == runs.end() || run->first >= stretch.pages.first + pages) {
+      // The largest moves first, or the others could take the room that was cleared for it.
+      std::ranges::stable_sort(stretch.to_move, {},
+                               [&](WriteId pin) { return disk_.find(pin)->pages(); });
       return stretch;
     }
     const DiskCopy& copy = disk_.at(run->second);
@@ -140,7 +167,7 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(const Stretch& wan
     } else if (may_move_pins && can_move(copy, pages)) {
       stretch.to_move.push_back(copy.row.value.id);
     } else {
-      stretch = from(run != runs.end() ? run->first : disk_.pages());
+      stretch = from(first_page_of(run));
     }
   }
   return std::nullopt;
@@ -148,6 +175,7 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(const Stretch& wan
 
 bool DiskEvictor::can_move(const DiskCopy& copy, uint64_t for_pages) const {
   return copy.stage == DiskStage::kSaved && copy.pages() < for_pages &&
+         (!copy.row.is_pinned || copy.pages() < pages_of_stuck_pin_) &&
          copies_.is_saved_in_memory(copy.row.value.id);
 }
 
@@ -189,6 +217,7 @@ void DiskEvictor::evict(DiskCopy& victim) {
     disk_.end(victim);
   } else {
     disk_.set_stage(victim, DiskStage::kEvicting);
+    pages_of_stuck_pin_ = UINT32_MAX;
     ++context_.counters.evictions;
     ++context_.counters.disk->evictions;
     ask_shard(victim);

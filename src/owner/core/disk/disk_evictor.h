@@ -21,9 +21,9 @@ class DiskEvictor {
   // A smaller pin that the caller must move out of the stretch before that room can come.
   DiskCopy* take_pin_to_move();
   PageRun stretch() const { return stretch_.pages; }
-  void give_up_stretch() { stretch_ = {}; }
+  // It has no room for a second row, so the stretch is given up. True if another will be sought.
+  bool on_no_room_for(const DiskCopy& pin);
   void evict(DiskCopy& victim);
-  void displace(DiskCopy& copy);  // The same, but at a stop one that is in memory is written again.
   void on_spared(WriteId value);
   // What was asked in an earlier epoch may be lost.
   void on_serving(GroupId shard);
@@ -42,10 +42,13 @@ class DiskEvictor {
 
   bool make_room_from_cleared(uint64_t pages);          // False if it has made none.
   bool clear_stretch(uint32_t pages, bool is_for_pin);  // False if it finds none.
+  uint32_t page_of_next_victim() const;
+  // From the wanted pages on.
   std::optional<Stretch> find_stretch(const Stretch& wanted, bool may_move_pins) const;
   QuotaOrder::Tier tier_in_turn() const;
   bool can_move(const DiskCopy& copy, uint64_t for_pages) const;
   bool gives_way(const DiskCopy& copy, const Stretch& to) const;
+  void displace(DiskCopy& copy);  // Evicts it, but at a stop one in memory is written again.
   uint64_t pages_coming() const;
   void ask_shard(const DiskCopy& victim);
 
@@ -56,6 +59,10 @@ class DiskEvictor {
   FoundVictims found_;
   Stretch stretch_;
   bool is_stopping_ = false;
+  // These two make a stop's search end. A pin has room cleared for it again only if another has
+  // had that meanwhile. Otherwise all of its size stay where they are until the next eviction.
+  absl::flat_hash_map<WriteId, size_t> helped_pins_;  // With how many there were at its last turn.
+  uint32_t pages_of_stuck_pin_ = UINT32_MAX;
 };
 
 }  // namespace poolkv::owner

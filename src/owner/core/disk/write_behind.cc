@@ -154,15 +154,10 @@ bool WriteBehind::try_write(const Hold& source, const protocol::Record& record, 
 bool WriteBehind::move_pins() {
   while (DiskCopy* pin = window_.has_room() ? evictor_.take_pin_to_move() : nullptr) {
     DiskCopy* moved = disk_.move_out_of(evictor_.stretch(), *pin);
-    if (moved != nullptr) {
-      write(copies_.find(moved->row.value.id), *moved);
-    } else if (is_writing_out_) {
-      evictor_.displace(
-          *pin);  // A stop must write every value, even if no pin has room for two rows.
-    } else {
-      evictor_.give_up_stretch();
-      return false;
+    if (moved == nullptr) {
+      return evictor_.on_no_room_for(*pin);
     }
+    write(copies_.find(moved->row.value.id), *moved);
   }
   return true;
 }

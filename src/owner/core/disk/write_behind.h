@@ -63,7 +63,7 @@ class WriteBehind {
   bool try_write(WriteId value);
   bool try_write(const Hold& source, const protocol::Record& record, const Age& age);
   void mark_pins();
-  bool move_pins();  // False if one of them has nowhere to go.
+  bool move_pins();  // False if no room will come of that.
   void write(const Hold& source, DiskCopy& copy);
   void skip(const protocol::Record& record);
   void on_written(const Copy& source, DiskCopy& copy, std::optional<DiskResult> result);
