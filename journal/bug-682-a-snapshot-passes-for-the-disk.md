@@ -27,3 +27,13 @@ catches `check-disk-mark`; `CopiesThatLackNoWriteAreAsGoodAsTheDisks`; `TheMarks
 begins at `upgrade finish`. A drive that loses writes which it has synced now counts as a copy. A copy still passes if
 all that it lacks came after the last mark: in the two seconds before the crash, or while the root was out of reach. So
 does one whose index was copied after the last write, and its values before.
+
+**The attempt at the rest.** Every disk that was not closed counted as a stand-in. That kept the pin. But five unit tests
+and two on real processes failed, among them a plain power cut's: a stand-in ends no wait, so a value that is truly gone
+is awaited for ever.
+
+**Why no check can close it.** Take a copy just before a write, and let the holders crash before they tell anyone of its
+sync. Now let them instead lose their power just before that write, and start on their real disks. The masters and the
+heirs have the same bytes in both cases. In the first they must wait, and in the second they must go on by themselves.
+Only a put that waited for the sync and its mark could part the two. Marks of idle syncs would catch older copies, for
+entries in the root's log without end. That was not built.

@@ -1,11 +1,11 @@
-# Bug 723: after a drain that could not end, the owner neither restarted nor powered off
+# Bug 723: after a drain that cannot end, the owner does not power off
 
-**Found by** a tester of the operator's procedures. The restart is [bug 725](bug-725-a-restart-carries-a-drain-out.md).
+**Open.** Found by a tester of the operator's procedures. Nothing is lost. That it did not restart either was [bug 725](bug-725-a-restart-carries-a-drain-out.md).
 
-**The cause.** An owner with an order to drain never left values on its disk, even when the whole fleet had stopped. Without masters it did not even hear of that, since stopping owners told only those that take copies.
+**The cause.** An owner with an order to drain never leaves last copies on its disk, even when the whole fleet has stopped.
 
-**The fix.** Once its time is over, [the masters have gone](bug-811-a-drain-ends-beside-another.md), and every other owner stops too, it shuts down as if it had no order. It still stays for one that is merely away, since its own host may be about to go for good.
+**What was tried.** It gave the order up once every other owner had stopped, and then only if the masters had gone too. Both [lost pins](bug-811-a-drain-ends-beside-another.md), and are undone.
 
-**The tests.** `test_a_host_with_a_sound_disk_powers_off_last`; `AnOrderedDrainEndsWithTheFleetAndNotWithAnAbsence`, which catches `give-up-drain-at-shutdown`.
+**Why it stays.** An owner cannot tell masters that have stopped from masters that it is cut off from, and in the second case its host may be about to go for good. It would take an order that says that the fleet shuts down.
 
-**The cost.** That drain is cancelled, and the disk may have last copies.
+**The test** is `test_a_host_with_a_sound_disk_powers_off_last`.

@@ -6,10 +6,12 @@
 
 **The cause.** At a stop, any smaller value that was in memory lost its row and was written again, pins too.
 
-**The fix.** Pins move then as at any other time, and keep their old rows until the new ones are durable. Only one that has no room for two rows still loses its row first, since a stop must write every value.
+**The first fix.** Pins move then as at any other time, and keep their old rows until the new ones are durable. But one that had no room for two rows still lost its row first, and an only owner lost a pin of 2.5 MiB that way.
 
-**The test.** `ALargeValueOnAFullDisk.TakesNoPinsRowAtAStopBeforeItsNextIsDurable`.
+**The fix.** No pin loses its row. A stretch is first cleared for such a pin, beyond the one that it is to leave. If there is none, the stop seeks a stretch without pins of that size. If that fails too, the large value fares like any that the disk has no room for: it moves away or is evicted, and the last copy of a pin keeps the owner on.
 
-**The cost.** A sync or two more for each such value in a stop.
+**Not enough.** Only to seek another stretch evicts the large value, or stays for it, wherever every stretch has such a pin.
 
-**Still open:** the pin with no room for two rows. In `test_a_pin_that_is_in_the_way_outlasts_a_power_cut` an only owner loses one of 2.5 MiB, and keeps one of 64 KiB. No fix has been tried.
+**The tests.** `ALargeValueOnAFullDisk.TakesNoPinsRowAtAStopBeforeItsNextIsDurable` and `test_a_pin_that_is_in_the_way_outlasts_a_power_cut`. `test_the_stop_ends_though_pins_in_the_way_fit_no_gap` and `PinsOfManySizesMakeWayForALargeOne` show that stops still end.
+
+**The cost.** Two syncs more for each stretch that a stop clears of pins.

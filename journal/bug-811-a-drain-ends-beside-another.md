@@ -6,8 +6,12 @@
 
 **The cause.** It took the fleet for stopping once every other owner that takes copies had said so. That is also true if there is none.
 
-**The fix.** It asks that of every present owner that may hold copies. The masters must have gone too, since nothing else tells the other's reboot from the fleet's shutdown.
+**The first fix** asked that of every present owner that may hold copies, and that the masters had gone too. But they also seem gone to one owner that is cut off. Beside a reboot it left again, and the same 27 pins were lost.
 
-**The test.** `test_a_retired_owner_takes_no_last_copy_along`.
+**The fix.** The fix of bug 723 is undone: a stop never gives an ordered drain up.
 
-**The cost.** In a fleet's shutdown, an owner whose drain is stuck stays until the masters stop, or until a restart cancels its drain. The fix of bug 723 now begins at `poolkv upgrade finish`.
+**Why `poolkv remove` let it happen.** It is the way to give up on a dead owner, so it asks nothing, and only `poolkv events` tells of the losses. To refuse would break scripts that fence an owner. The manual said to remove an owner after its drain and its stop, and now says that the drain must have succeeded, and what is lost otherwise.
+
+**The tests.** `test_a_retired_owner_takes_no_last_copy_along`, `test_nor_does_it_if_it_is_cut_off_beside_a_reboot`, and `AnOrderedDrainOutlastsACutBesideAReboot`.
+
+**The cost.** Bug 723 is open again.
