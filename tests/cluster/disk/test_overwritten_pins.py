@@ -6,7 +6,6 @@ import pytest
 
 import poolkv
 from harness import KIB, PATIENCE, payload, put_eventually
-from known_bugs import known_bug, promise
 from reboots import Start, await_call_for_order, boot, cut_power, start_with_disks
 
 PINS = {f"pin {number}": payload(number, 256 * KIB) for number in range(80)}  # 62% of a pool.
@@ -41,7 +40,6 @@ def test_pins_can_be_put_again_after_a_power_cut(start_cluster: Start, ordered: 
     assert (pins, others) == (0, 0)
 
 
-@known_bug(812)
 def test_pins_that_end_unheard_leave_their_room(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "256MiB")
     store = fleet.connect(0)
@@ -56,5 +54,4 @@ def test_pins_that_end_unheard_leave_their_room(start_cluster: Start) -> None:
         store.delete(key, timeout=PATIENCE)
     await_call_for_order(fleet)
 
-    with promise():
-        assert not any(is_refused(store, f"new {key}", value, True) for key, value in PINS.items())
+    assert not any(is_refused(store, f"new {key}", value, True) for key, value in PINS.items())

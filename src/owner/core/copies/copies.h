@@ -88,6 +88,10 @@ class Copies : private BlockUsage {
   // Whether those that are only on the disk would lack room if this copy were pinned too, and so
   // many more bytes. Nobody but a put's writer knows whether it will be.
   bool would_shut_out_pins(const Copy& copy, uint64_t more_bytes = 0) const;
+  // Unclaimed pins may have ended unheard. So they are looked up while they keep others out, and
+  // the first of those wait for the answers.
+  bool are_found_pins_in_the_way() const;
+  bool awaits_news_of_found_pins() const;
   bool has_current_grant(const DiskCopy& copy) const;
   bool has_current_record(const DiskCopy& copy, Time since) const;
   // For each record that a leader sends, before `apply_record`.
@@ -169,6 +173,8 @@ class Copies : private BlockUsage {
   std::vector<SlotId> leased_;
   std::vector<SlotId> hits_;
   Time allocated_at_;
+  Time kept_out_since_;  // By `would_shut_out_pins`, with no long pause.
+  Time last_kept_out_ = Time::min();
   uint64_t undecided_bytes_ = 0;  // The footprint of pending copies, but for the predecessor's.
   uint64_t withdrawals_ = 0;
   std::vector<protocol::Forget> forgotten_;

@@ -5,6 +5,12 @@
 
 namespace poolkv::owner {
 
+namespace {
+
+constexpr Duration kTimeToHearOfFoundPins = 500ms;
+
+}  // namespace
+
 // A cache is not enough, since no repair would start from it.
 bool Copies::holds(WriteId value) const {
   const Copy* copy = peek(value);
@@ -35,6 +41,15 @@ bool Copies::would_shut_out_pins(const Copy& copy, uint64_t more_bytes) const {
   const uint64_t pool = context_.identity.pool_bytes;
   return pinned_footprint() + more_bytes + space_.footprint(copy.value.size) >
          pool - pool / kPoolPerSlackForPins;
+}
+
+bool Copies::are_found_pins_in_the_way() const {
+  return disk_.pins_in(DiskStage::kFound) > 0 &&
+         context_.now < last_kept_out_ + kTimeToHearOfFoundPins;
+}
+
+bool Copies::awaits_news_of_found_pins() const {
+  return are_found_pins_in_the_way() && context_.now < kept_out_since_ + kTimeToHearOfFoundPins;
 }
 
 bool Copies::has_current_grant(const DiskCopy& copy) const {

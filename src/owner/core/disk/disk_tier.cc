@@ -24,6 +24,11 @@ void DiskTier::step() {
   if (is_working()) {
     pins_.step();
   }
+  if (copies_.are_found_pins_in_the_way()) {
+    for (const DiskRowId row : pins_.next_found()) {
+      evictor_.evict(copies_.disk().at(row));  // It asks the shard, and spares a current pin.
+    }
+  }
 }
 
 protocol::Fill DiskTier::complete(protocol::Fill fill, bool is_reclaiming) const {
