@@ -182,15 +182,15 @@ bool RepairTargets::lacks_disk(const Target& target, const Errand& errand) const
   return errand.terms.needs_disk && !leases_.fill_of(target.owner).writes_pins();
 }
 
-// An ordered drain gives its disk up. It waits for one that can be mended, but holds up no stop.
+// An ordered drain waits for a disk that can be mended. A stop must end, and leave the pin
+// readable, so only its spare copies stay.
 bool RepairTargets::must_stay_on_disk(const Target& target, const Errand& errand) const {
   if (!lacks_disk(target, errand)) {
     return false;
   }
-  const protocol::Fill from = leases_.fill_of(errand.replaces);
-  return roster_.keeps_its_copies(errand.replaces) ||
-         (!*from.is_told_to_stop &&
-          *leases_.fill_of(target.owner).disk != protocol::DiskHealth::kNone);
+  const bool has_to_go = roster_.is_draining(errand.replaces) && errand.terms.may_evict;
+  return !has_to_go || (!*leases_.fill_of(errand.replaces).is_told_to_stop &&
+                        *leases_.fill_of(target.owner).disk != protocol::DiskHealth::kNone);
 }
 
 // A drain evicts only what has room nowhere. Missing copies cannot wait for the few that have some.
