@@ -16,3 +16,4 @@ Nothing can be kept for the pins of a disk that has not been read.
 
 **Still open,** each with a test in that file: the pins of an unread disk; values that 0.2 wrote before they were pinned, whose rows do not say so; and values that are pinned in memory
 through an owner that does not hold them, since their holders check nothing. No fix has been tried.
+One change might serve all three: while its pins exceed the pool, an owner could load the last of them as mere caches. To drop other pins from memory for them would risk a loss to cure a stall.

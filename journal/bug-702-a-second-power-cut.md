@@ -15,3 +15,4 @@ request from an heir too. Otherwise it would count as lost after the order.
 **The cost.** A lookup for each such victim. Unclaimed pins cannot move, so a large pin that finds no stretch between them is written only after the order.
 
 **Still open:** a second power cut loses such a pin, as `test_a_large_pin_outlasts_a_second_power_cut` shows. No fix has been tried.
+A claim without the order would break the disk's rule 11. So the pins in the way would have to be copied through the pool to new rows that stay unclaimed.

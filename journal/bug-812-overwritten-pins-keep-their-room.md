@@ -12,5 +12,8 @@
 
 **The cost.** One search by key for each record, while any found pin is unclaimed.
 
-**Still open.** An owner that hears no such record keeps the room until the order: if the pin is deleted, or put again on other owners, as is usual in a large fleet.
-`test_pins_that_end_unheard_leave_their_room` shows the first case. The cure is to look the rows up before refusing, as `FoundVictims` does. That has not been tried, for lack of time.
+**The second fix.** An owner heard no such record if the pin was deleted, or put again on other owners. So while unclaimed pins keep any copy out, they are looked up, 64 in each step, and the rows of those
+that have ended go. `test_pins_that_end_unheard_leave_their_room` shows it.
+
+**Its cost.** Up to 2,560 lookups a second meanwhile. The first puts that are kept out wait up to 500 ms, and later ones are refused at once. A lap over thousands of pins takes longer than that, and puts are
+refused until it has met the ended ones.
