@@ -8,4 +8,4 @@
 
 **Why it stays.** An owner cannot tell masters that have stopped from masters that it is cut off from, and in the second case its host may be about to go for good. It would take an order that says that the fleet shuts down.
 
-**The test** is `test_a_host_with_a_sound_disk_powers_off_last`.
+**The tests** are `test_a_host_with_a_sound_disk_powers_off_last` and `test_all_owners_stop_amid_drains`.

@@ -12,6 +12,6 @@
 
 **Not enough.** Only to seek another stretch evicts the large value, or stays for it, wherever every stretch has such a pin.
 
-**The tests.** `ALargeValueOnAFullDisk.TakesNoPinsRowAtAStopBeforeItsNextIsDurable` and `test_a_pin_that_is_in_the_way_outlasts_a_power_cut`. `test_the_stop_ends_though_pins_in_the_way_fit_no_gap` and `PinsOfManySizesMakeWayForALargeOne` show that stops still end.
+**The tests.** `ALargeValueOnAFullDisk.TakesNoPinsRowAtAStopBeforeItsNextIsDurable` and `test_a_pin_that_is_in_the_way_outlasts_a_power_cut`. `test_the_stop_ends_though_pins_in_the_way_fit_no_gap` and `PinsOfManySizesMakeWayForALargeOne` have stops that still end.
 
-**The cost.** Two syncs more for each stretch that a stop clears of pins.
+**The cost.** Two syncs more for each stretch that a stop clears of pins. [Some stops](bug-888-a-stop-among-smaller-pins.md) that ended by taking a pin off the disk now stay.

@@ -4,4 +4,6 @@
 
 **How it showed.** All owners were stopped at once. One that was being drained stayed for its last copies until the masters had gone, and the manual stops those last.
 
-**What became of it.** The way out that this waited for lost pins, and is undone. So the stall is that of [bug 723](bug-723-a-stuck-drain-holds-the-host.md), which is open and has the test. The manual now says to end drains before a shutdown.
+**What became of it.** The way out that this waited for lost pins, and is undone. So it is **still open**, with the cause of [bug 723](bug-723-a-stuck-drain-holds-the-host.md), and the owner now stays after the masters too. The manual says to end drains before a shutdown.
+
+**The test** is `test_all_owners_stop_amid_drains`.

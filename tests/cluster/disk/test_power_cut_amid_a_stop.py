@@ -97,3 +97,23 @@ def test_a_pin_is_written_between_pins_as_large(start_cluster: Start, kibibytes:
     put_eventually(store, "new", bytes(kibibytes * KIB), pin=True)
     with promise():
         wait_until(lambda: metric(owner, "disk_copies") > len(gaps), "it is written", 20)
+
+
+@pytest.mark.parametrize("kibibytes", [256, pytest.param(1152, marks=known_bug(888))])
+def test_a_stop_ends_among_smaller_pins(start_cluster: Start, kibibytes: int) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB", owners=1, flags="--drain-timeout 2s")
+    (owner,) = fleet.owners
+    gaps = [f"gap {number}" for number in range(55)]
+    with owner.connect() as store:
+        for number, gap in enumerate(gaps):
+            put_eventually(store, f"before {gap}", bytes(256 * KIB), pin=True)
+            wait_until(lambda: metric(owner, "disk_copies") > 2 * number, "it is written")  # noqa: B023
+            put_on_disks(fleet, [(gap, bytes(32 * KIB))])
+        assert not any(store.delete_many(gaps))
+        put_eventually(store, "new", bytes(kibibytes * KIB), pin=True)
+    os.kill(owner.pid, signal.SIGTERM)
+    try:
+        with promise():
+            wait_until(lambda: not owner.is_running(), "it has stopped", 30)
+    finally:
+        owner.kill()

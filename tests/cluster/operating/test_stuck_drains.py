@@ -108,3 +108,38 @@ def test_nor_does_it_if_it_is_cut_off_beside_a_reboot(hosts: Hosts, is_cut_off: 
     assert retired.exit_status() == 0
     assert hosts.tool(MASTERS, "remove", retired.name).returncode == 0
     assert [key for key, value in contents(other, pins).items() if value != pins[key]] == []
+
+
+@pytest.mark.parametrize(
+    ("drained", "masters_first"),
+    [
+        (0, False),
+        pytest.param(1, False, marks=known_bug(842)),
+        pytest.param(2, True, marks=known_bug(723)),
+    ],
+)
+def test_all_owners_stop_amid_drains(
+    start_cluster: Start, drained: int, masters_first: bool
+) -> None:
+    flags = ("--shards", 2, "--disk", "64MiB", "--owner-flags=--drain-timeout 2s")
+    fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, flags=flags)
+    stores = fleet.connect_to_all()
+    pins = {f"pin {number}": payload(number, 500_000) for number in range(80)}
+    for number, (key, value) in enumerate(pins.items()):
+        put_eventually(stores[number % 2], key, value, pin=True)
+    for owner in fleet.owners[:drained]:
+        done = run("poolkv", "drain", owner.name, "--timeout", "3s", "--dir", fleet.dir)
+        assert b"is still leaving" in done.stderr
+    shut_down(fleet.masters if masters_first else [])
+
+    for owner in fleet.owners:
+        os.kill(owner.pid, signal.SIGTERM)
+    try:
+        with promise():
+            wait_until(lambda: not any(map(Node.is_running, fleet.owners)), "all have stopped", 30)
+    finally:
+        for owner in fleet.owners:
+            owner.kill()
+            owner.exit_status()
+    boot([node for node in fleet.masters + fleet.owners if not node.is_running()])
+    assert contents(fleet.owners[1], pins) == pins
