@@ -147,6 +147,8 @@ std::string_view name_of(protocol::EventKind kind) {
       return "fence";
     case protocol::EventKind::kBadCopy:
       return "bad_copy";
+    case protocol::EventKind::kDroppedCopy:
+      return "dropped_copy";
     case protocol::EventKind::kReset:
       return "reset";
     default:

@@ -165,7 +165,20 @@ struct MasterStatus {
   HintSince<Format::k12, bool> has_lost_groups;  // By its own census.
 };
 
-enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };
+enum class EventKind : uint8_t {
+  kEviction,
+  kLoss,
+  kFence,
+  kRepair,
+  kBadCopy,
+  kReset,
+  kDroppedCopy,  // A good one, for its room. See Evict::spares_others.
+};
+
+constexpr auto later_values(EventKind /*any*/) {
+  return std::to_array<LaterValue<EventKind>>(
+      {{EventKind::kDroppedCopy, Format::k12, EventKind::kBadCopy}});
+}
 
 // Every replica reports the same events in the same order.
 struct Event {
@@ -174,7 +187,7 @@ struct Event {
   uint64_t sequence = 0;  // Counts the group's events, from 1.
   EventKind kind{};
   Value value;                // Not for a fence or a reset.
-  Incarnation incarnation{};  // The one that was fenced, took the new copy, or had the bad one.
+  Incarnation incarnation{};  // The one that was fenced, took the new copy, or gave one up.
   std::string owner;          // Its name, if known.
 };
 

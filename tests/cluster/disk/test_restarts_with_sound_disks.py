@@ -3,11 +3,10 @@
 import pytest
 
 from harness import KIB, MIB, PATIENCE, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, start_with_disks
 
 
-@pytest.mark.parametrize("twice", [False, pytest.param(True, marks=known_bug(707, by_a_race=True))])
+@pytest.mark.parametrize("twice", [False, True])
 def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start, twice: bool) -> None:
     fleet = start_with_disks(start_cluster, "256MiB", flags="--disk-write-limit 16KiB")
     owner, store = fleet.owners[0], fleet.connect(0)
@@ -30,5 +29,4 @@ def test_a_restart_causes_no_bad_copy_and_no_repair(start_cluster: Start, twice:
                 put_eventually(store, f"{lap} {number}", bytes(2 * MIB))
             fleet.tool("wait", owner.name)
         kinds = [event["event"] for event in events()]
-    with promise():
-        assert set(kinds) - {"fence"} == {"eviction"}
+    assert set(kinds) - {"fence"} == {"eviction"}

@@ -75,8 +75,8 @@ def found_damages(history: History) -> list[dict]:
             harm["t"] < told["t"] and told["event"]["owner"] in harm["nodes"] for harm in harms
         )
 
-    events = history.notes["event"]
-    return [note for note in events if note["event"]["event"] == "bad_copy" and was_harmed(note)]
+    events, kinds = history.notes["event"], ("bad_copy", "dropped_copy")
+    return [note for note in events if note["event"]["event"] in kinds and was_harmed(note)]
 
 
 def troubles(history: History) -> list[tuple[int, int]]:

@@ -85,9 +85,10 @@ TEST_F(HeirsTest, AnOwnerWithABadDiskSparesTheCopyOfASilentHolder) {
   const WriteId value{a_, 2};
   apply(protocol::Put{{kValuesKey, value}, {a_, b_}});
   order(SetHealth{.owner = b_, .silent = true});
-  ASSERT_FALSE(
-      apply(protocol::Evict{.key = kValuesKey, .value = value, .asker = a_, .spares_others = true})
-          .ended);
+  const Effect effect =
+      apply(protocol::Evict{.key = kValuesKey, .value = value, .asker = a_, .spares_others = true});
+  ASSERT_FALSE(effect.ended);
+  EXPECT_EQ(effect.event, EventKind::kDroppedCopy);
   EXPECT_EQ(holders(), (protocol::Holders{protocol::kVacancy, b_}));
 }
 

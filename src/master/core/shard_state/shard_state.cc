@@ -278,7 +278,7 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
     if (protocol::names(record->holders, evict.asker)) {
       effect.key = evict.key;
       replace_holder(*record, evict.asker, protocol::kVacancy, effect);
-      effect.event = EventKind::kBadCopy;
+      effect.event = EventKind::kDroppedCopy;
     }
     return;
   }

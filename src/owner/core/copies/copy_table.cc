@@ -107,8 +107,11 @@ Result<CopyTable> CopyTable::open(MutableByteSpan memory) {
   if (!checked) {
     return checked.error();
   }
-  table.had_disk_kept_up_ = std::exchange(table.header().has_disk_kept_up, 0) == 1;
   return table;
+}
+
+bool CopyTable::has_disk_kept_up() const {
+  return keeps() && header().has_disk_kept_up == 1;
 }
 
 void CopyTable::set_disk_has_kept_up(bool has_kept_up) {

@@ -85,9 +85,9 @@ class CopyTable {
   // A hint, which nothing checks. It lasts as long as the slot has a row.
   void set_age(SlotId slot, const Age& age);
 
-  // Another hint: see DiskCatchUp. The first tells of the predecessor, and is false if that never
-  // said.
-  bool had_disk_kept_up() const { return had_disk_kept_up_; }
+  // Another hint: see DiskCatchUp. It stands until a run says otherwise, and is false in a new
+  // table.
+  bool has_disk_kept_up() const;
   void set_disk_has_kept_up(bool has_kept_up);
 
   protocol::FleetId fleet() const { return shape_.fleet; }  // Zero until an owner has said.
@@ -123,7 +123,6 @@ class CopyTable {
   MutableByteSpan memory_;
   Shape shape_;
   std::vector<Entry> found_;
-  bool had_disk_kept_up_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -4,11 +4,22 @@
 
 namespace poolkv::owner {
 
+DiskCatchUp::DiskCatchUp(Context& context, Copies& copies, const DiskOperations& operations,
+                         WriteBehind& write_behind)
+    : context_(context), copies_(copies), operations_(operations), write_behind_(write_behind) {
+  if (context.drive == nullptr) {
+    context.table.set_disk_has_kept_up(false);  // An heir may have it again.
+  }
+}
+
 void DiskCatchUp::poll(bool is_reclaiming) {
   if (!open_by_) {
     open_by_ = context_.now + kDiskTimeout;
     has_kept_pool_ = is_reclaiming && enforced(Safeguard::kFillNewDisk);
-    has_missed_none_inherited_ = context_.table.had_disk_kept_up();
+    has_missed_none_inherited_ = context_.table.has_disk_kept_up();
+  }
+  if (has_kept_pool_ && context_.self == Incarnation{}) {
+    open_by_ = context_.now + kDiskTimeout;  // No disk is taken over yet, and no value is saved.
   }
   if (operations_.takes_work() && !std::exchange(has_worked_, true)) {
     is_new_ = (has_kept_pool_ || missed_until_ != made_up_for_) &&
@@ -16,11 +27,14 @@ void DiskCatchUp::poll(bool is_reclaiming) {
   }
   const bool misses_more = is_out_of_order() || (is_new_ && slots_left_ == 0);
   missed_until_ = misses_more ? context_.now : std::max(missed_until_, operations_.last_mishap());
-  if (operations_.state() != protocol::DiskState::kOpening &&
-      (misses_more || operations_.last_mishap() != Time::min())) {
+  if (operations_.state() == protocol::DiskState::kOpening) {
+    has_opened_late_ = context_.now >= open_by_;
+  } else if (misses_more || operations_.last_mishap() != Time::min()) {
     has_missed_none_inherited_ = false;
   }
-  context_.table.set_disk_has_kept_up(missed_until_ == made_up_for_);
+  // Every heir goes a lap. To end before it is over says nothing against the disk.
+  context_.table.set_disk_has_kept_up(missed_until_ == made_up_for_ ||
+                                      (has_missed_none_inherited_ && !has_opened_late_));
   // A lap would pass over the kept copies that have yet to be claimed.
   if (missed_until_ == made_up_for_ || !operations_.takes_work() || is_reclaiming) {
     return;

@@ -9,8 +9,7 @@ namespace poolkv::owner {
 class DiskCatchUp {
  public:
   DiskCatchUp(Context& context, Copies& copies, const DiskOperations& operations,
-              WriteBehind& write_behind)
-      : context_(context), copies_(copies), operations_(operations), write_behind_(write_behind) {}
+              WriteBehind& write_behind);
 
   // Before anything else is written.
   void poll(bool is_reclaiming);
@@ -30,6 +29,7 @@ class DiskCatchUp {
   std::optional<Time> open_by_;
   bool has_kept_pool_ = false;
   bool has_worked_ = false;
+  bool has_opened_late_ = false;
   bool has_missed_none_inherited_ = false;
   bool is_new_ = false;  // And has yet to get the kept pool.
   Time missed_until_ = Time::min();
