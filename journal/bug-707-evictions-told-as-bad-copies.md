@@ -13,3 +13,7 @@ We tried to tell no event for such a copy. But a `save` may replace a value that
 Its bytes are good, so it is now told as `dropped_copy`. That is a value in format 12, and older tools still show `bad_copy`.
 
 **The test.** `test_a_restart_causes_no_bad_copy_and_no_repair`.
+
+**The second check.** `backups`, seed 7, holds because of the new kind: it had 4 such copies before, and 9 after.
+`upgrade-to-everything`, seed 7, held before, and failed after with 23 losses of unpinned values, on a machine with a load of 1,200. One owner had dropped 168 copies within a second, and then the other holders' drives were damaged, before the repair.
+That owner had inherited no pool, so the table's word had no part in it. An overdue write would explain it, but the record does not show one.

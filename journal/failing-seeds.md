@@ -1,3 +1,5 @@
 # Seeds that fail
 
-None is known. The last were those of [bug 860](bug-860-the-oracle-misses-a-vacancy.md).
+| Commit | Flags of `poolkv-sim` | Failure |
+|---|---|---|
+| 834f6673 | `--disks --kept-pools`: 10 of 8,005 from 86100000 | "A drain took the last copy": 86100993 and 86102770. "A drain has not ended": 86100113, 86100701, 86105690 and five more. All are in the scene that drains all owners but one, and none is traced. 4,000 seeds had passed before e79664a5. 334c26b9 may be the fix: 3,000 from 86200000 pass after it. But later commits play these seeds differently. |
