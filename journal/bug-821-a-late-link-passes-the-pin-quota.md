@@ -10,4 +10,4 @@
 
 **Test.** `test_no_pin_passes_its_quota_while_a_link_is_late`.
 
-**Cost.** While any namespace has a quota, each other master that leads shards answers ten questions a second, with 32 bytes for each shard and namespace. Behind a late link, a pin near its quota waits longer for its verdict.
+**Cost.** While any namespace has a quota, each other master that leads shards answers [up to](bug-890-usage-fills-the-masters-links.md) ten questions a second, with 32 bytes for each shard and namespace. Behind a late link, a pin near its quota waits longer for its verdict.

@@ -3,9 +3,15 @@
 #include "base/format_mark.h"
 
 namespace poolkv::master {
+namespace {
+
+// Answers share their link with the logs. With 48 shards, 100 namespaces fit ten times a second.
+constexpr Duration kRestPerByte = 2us;
+
+}  // namespace
 
 void UsageReporter::on_asked(MasterId asker, const AskUsage& question, Time now) {
-  if (!answer_.shards.empty()) {
+  if (!answer_.shards.empty() || now < rests_until_) {
     return;
   }
   asker_ = asker;
@@ -18,7 +24,7 @@ void UsageReporter::on_asked(MasterId asker, const AskUsage& question, Time now)
   }
 }
 
-void UsageReporter::poll() {
+void UsageReporter::poll(Time now) {
   std::erase_if(answer_.shards, [&](const auto& each) { return !shards_.contains(each.shard); });
   const auto has_counted = [&](const auto& each) { return shards_.at(each.shard).has_counted(); };
   if (answer_.shards.empty() || !std::ranges::all_of(answer_.shards, has_counted)) {
@@ -27,7 +33,9 @@ void UsageReporter::poll() {
   for (auto& [id, by_namespace] : answer_.shards) {
     shards_.at(id).add_usage(by_namespace);
   }
-  groups_.send_note(asker_, encode_marked(UsageNote{std::exchange(answer_, {})}, groups_.format()));
+  Bytes note = encode_marked(UsageNote{std::exchange(answer_, {})}, groups_.format());
+  rests_until_ = now + std::ssize(note) * kRestPerByte;
+  groups_.send_note(asker_, std::move(note));
 }
 
 }  // namespace poolkv::master

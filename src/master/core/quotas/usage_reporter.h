@@ -7,7 +7,7 @@
 
 namespace poolkv::master {
 
-// Answers AskUsage, one at a time.
+// Answers AskUsage, one at a time, and the more rarely the larger the answers are.
 class UsageReporter {
  public:
   UsageReporter(const std::map<GroupId, Shard&>& shards, consensus::Groups& groups)
@@ -15,13 +15,14 @@ class UsageReporter {
 
   void on_asked(MasterId asker, const AskUsage& question, Time now);
   // Sends the answer once the writers have counted. It never waits for them.
-  void poll();
+  void poll(Time now);
 
  private:
   const std::map<GroupId, Shard&>& shards_;
   consensus::Groups& groups_;
   MasterId asker_{};
   ShardsUsage answer_;
+  Time rests_until_ = Time::min();
 };
 
 }  // namespace poolkv::master
