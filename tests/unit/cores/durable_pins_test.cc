@@ -225,16 +225,15 @@ TEST_F(PinsBesideABadDisk, KeepTheirLastDiskThoughATargetFailsOnlyAsTheyCome) {
   expect_one_copy_to_stay();
 }
 
-TEST_F(PinsBesideABadDisk, AreRepairedAwayFromAClosedDiskOnlyToASoundOne) {
+TEST_F(PinsBesideABadDisk, AreRepairedIntoMemoryIfTheClosedDiskStaysAway) {
   rig_.drive(3).set_full(true);
   stop_holders();
   rig_.end(0);
   rig_.end(1);
-  rig_.pass(2min);
-  expect_one_copy_to_stay();
-  rig_.drive(3).set_full(false);
   rig_.pass(30s);
-  EXPECT_EQ(copies_of(0) + copies_of(1), 0);
+  expect_one_copy_to_stay();
+  rig_.pass(90s);
+  EXPECT_EQ(copies_of(2) + copies_of(3), 2 * kPins);
 }
 
 }  // namespace

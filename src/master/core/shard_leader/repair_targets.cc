@@ -183,9 +183,9 @@ bool RepairTargets::lacks_disk(const Target& target, const Errand& errand) const
 }
 
 // An ordered drain waits for a disk that can be mended. A stop must end, and leave the pin
-// readable, so only its spare copies stay.
+// readable, so only its spare copies stay. A holder that is overdue may never bring its disk back.
 bool RepairTargets::must_stay_on_disk(const Target& target, const Errand& errand) const {
-  if (!lacks_disk(target, errand)) {
+  if (!lacks_disk(target, errand) || roster_.is_away(errand.replaces)) {
     return false;
   }
   const bool has_to_go = roster_.is_draining(errand.replaces) && errand.terms.may_evict;

@@ -252,7 +252,9 @@ bool Repairer::keeps_a_disk(Incarnation owner) const {
 bool Repairer::may_have_pins_on_disk(Incarnation holder) const {
   const Roster& roster = state_.roster();
   if (!roster.keeps_its_copies(holder)) {
-    return is_draining(holder) && *leases_.fill_of(holder).disk == protocol::DiskHealth::kSound;
+    const bool is_unheard = !leases_.has_epoch(holder);
+    return is_draining(holder) &&
+           (is_unheard || *leases_.fill_of(holder).disk == protocol::DiskHealth::kSound);
   }
   const Incarnation keeper = roster.keeper_of(holder)->incarnation;
   const protocol::Fill fill = leases_.fill_of(keeper);
