@@ -175,7 +175,7 @@ void check_members(const FleetStatus& status, Problems& found) {
   std::vector<std::string> unread;
   std::set<std::string> machines;
   for (const OwnerStatus& owner : status.owners) {
-    if (owner.member.state == OwnerState::kSilent && !is_departed_cache(owner.member)) {
+    if (owner.member.state == OwnerState::kSilent) {
       (owner.member.pool->is_restarting || owner.member.pool->is_shutting_down ? restarting
                                                                                : silent)
           .push_back(owner.member.identity.name);

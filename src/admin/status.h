@@ -87,12 +87,6 @@ inline bool is_present(const protocol::OwnerStatus& owner) {
          owner.member.state == protocol::OwnerState::kDraining;
 }
 
-// It was stopped in order, and the fleet lacks nothing without it.
-inline bool is_departed_cache(const protocol::Member& member) {
-  return member.state == protocol::OwnerState::kSilent && *member.identity.is_cache_only &&
-         member.leaving && !member.pool->is_restarting;
-}
-
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
 std::string name_of(protocol::FleetId fleet);

@@ -1,4 +1,4 @@
-// What works now, but is slow, costs hits, or would not outlast a lost zone or a roll call.
+// What works now, but is slow, costs hits, or would not outlive the loss of a zone.
 #include <fmt/format.h>
 
 #include <ranges>
@@ -102,28 +102,12 @@ void check_owners_disks(const FleetStatus& status, Warnings& found) {
   }
 }
 
-void check_departed_caches(const FleetStatus& status, Warnings& found) {
-  std::vector<std::string> names;
-  for (const protocol::OwnerStatus& owner : status.owners) {
-    if (is_departed_cache(owner.member)) {
-      names.push_back(owner.member.identity.name);
-    }
-  }
-  if (!names.empty()) {
-    found.push_back(
-        fmt::format("cache-only owners that have left, but count in a roll call and an upgrade "
-                    "(`poolkv remove` those that have gone for good): {}",
-                    some_of(names)));
-  }
-}
-
 }  // namespace
 
 std::vector<std::string> FleetStatus::warnings() const {
   Warnings found;
   check_backlogs(*this, found);
   check_owners_disks(*this, found);
-  check_departed_caches(*this, found);
   if (settings.replicas > 1) {
     check_owners_zones(*this, found);
   }

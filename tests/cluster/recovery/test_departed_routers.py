@@ -1,4 +1,4 @@
-"""Bugs 813 and 870: cache-only owners that have come and gone."""
+"""Bug 813: cache-only owners that have come and gone."""
 
 from contextlib import suppress
 
@@ -72,14 +72,8 @@ def test_a_backup_awaits_routers_that_may_have_returned(fleet: ChangingFleet) ->
         assert_none_elects(fleet.nodes["a"])
 
 
-def test_wait_passes_beside_a_router_that_has_left(fleet: ChangingFleet) -> None:
+def test_a_router_that_has_left_is_a_problem_until_it_is_removed(fleet: ChangingFleet) -> None:
     (router,) = come_and_go(fleet, 1)
-    fleet.await_health(fleet.owners[0].name)
-    assert any("have left" in it and router.name in it for it in fleet.status()["warnings"])
-    assert "no live node named" in fleet.tool("wait", router.name, "--timeout", "3s").stderr
-
-
-def test_a_router_that_has_crashed_is_a_problem(fleet: ChangingFleet) -> None:
-    (router,) = start_routers(fleet, 1)
-    router.kill()
     wait_until(lambda: f"silent owners: {router.name}" in fleet.problems(), "it is missed")
+    assert fleet.tool("remove", router.name).returncode == 0
+    fleet.await_health(fleet.owners[0].name)
