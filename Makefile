@@ -110,6 +110,7 @@ test-deploy: wheel image chart python released $(VENV)/requirements-test $(TOOLS
 	unshare --net --pid --mount-proc --kill-child env $(call PYTEST,$(VENV)) tests/deploy
 
 bench-vllm: export PYTHONDONTWRITEBYTECODE =
+bench-vllm bench-gpu: export DO_NOT_TRACK = 1
 bench-vllm: programs $(VLLM_CPU)/has-poolkv $(PEERS)/bin/redis-server
 	PATH="$(PEERS)/bin:$$PATH" PYTHONPATH=tests:tests/integrations POOLKV_BUILD=$(BUILD) \
 	  $(VLLM_CPU)/bin/python bench/python/vllm_serve.py $(BENCH_FLAGS)

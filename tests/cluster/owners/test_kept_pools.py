@@ -396,8 +396,9 @@ def test_an_owner_drains_for_a_restart_if_no_successor_could_find_its_keeper(sta
     with keeper.paused():  # So it cannot make its socket again.
         os.unlink(keeper.socket)
         owner.stop_for_restart()
-        owner.restart()
-        await_keeper(owner, is_kept=False)
+    keeper.kill()
+    owner.restart()
+    await_keeper(owner, is_kept=False)
     assert contents(owner) == VALUES
 
 
