@@ -10,7 +10,7 @@
 
 **A copy that its disk has truly missed** is still given up alone and repaired. So may one be that was saved while the disk opened, or in the next second: to evict it could end a value that another disk has.
 We tried to tell no event for such a copy. But a `save` may replace a value that lacks one, and nothing then said why: *ailing-disks* failed in 2 runs of 17.
-Its bytes are good, so it is now told as `dropped_copy`. That is a value in format 12, and older tools still show `bad_copy`.
+Its bytes are good, so it is now told as `dropped_copy`. That is a value in format 12, and shows as `bad_copy` until the upgrade is finished. The repair remains.
 
 **The test.** `test_a_restart_causes_no_bad_copy_and_no_repair`.
 

@@ -122,6 +122,23 @@ async def in_an_eager_task(make):
     await cancelled_soon(asyncio.eager_task_factory(loop, never_getting_to(make())))
 
 
+async def by_a_cancel_that_was_bound_early(make):
+    asyncio.get_running_loop().call_later(0.01, asyncio.current_task().cancel)
+    await never_getting_to(make())
+
+
+async def through_an_iterator(make):
+    await cancelled_soon(asyncio.create_task(never_getting_to(iter(make()))))
+
+
+async def returned_by_a_task(make):
+    async def prefetch():
+        return make()
+
+    calls = await asyncio.create_task(prefetch())
+    await under_a_timeout(lambda: [never_getting_to(calls)])
+
+
 async def beside_an_onlooker(make):
     async def show_progress(calls):
         while not all(call.done() for call in calls):
@@ -235,6 +252,9 @@ def test_a_shielded_task_finishes_the_calls_that_it_was_given(store, buffers, ca
     [(each, True) for each in END_THEM]
     + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
     + [pytest.param(in_an_eager_task, True, marks=known_bug("K15"))]
+    + [pytest.param(by_a_cancel_that_was_bound_early, False, marks=known_bug(880))]
+    + [pytest.param(through_an_iterator, False, marks=known_bug(881))]
+    + [pytest.param(returned_by_a_task, False, marks=known_bug(881))]
     + [pytest.param(each, True, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
     + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
 )
