@@ -87,6 +87,10 @@ _WAYS_TO_A_LIBRARY = {
         "site/kernels.pth": "../src",
     },
     "the launcher's own path": {"engine/__init__.py": "import sys; sys.path.insert(0, 'src')"},
+    "its path, beside an old finder without find_spec": {
+        "engine/__init__.py": "import sys, types; sys.path.insert(0, 'src')\n"
+        "sys.meta_path.append(types.SimpleNamespace(find_module=lambda *_: None))"
+    },
     "a finder, as Meson's": {"engine/__init__.py": _FINDER.format(folders=["nowhere"])},
     "a finder beside built files, as scikit-build's": {
         "engine/__init__.py": _FINDER.format(folders=["site/edited", "src/edited"]),

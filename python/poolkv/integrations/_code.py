@@ -111,7 +111,7 @@ def _is_stray(package: str) -> bool:
         return False
     finders = (each for each in sys.meta_path if each is not PathFinder)
     with suppress(ImportError):  # Some finders forbid a name.
-        if any(each.find_spec(package, None) for each in finders):
+        if any(each.find_spec(package, None) for each in finders if hasattr(each, "find_spec")):
             return False
     return not PathFinder.find_spec(package, _path_without_launcher())
 

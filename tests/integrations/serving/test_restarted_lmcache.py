@@ -17,7 +17,8 @@ HEARTBEAT = 30  # A ping waits for as long, and so outlasts the restart.
 
 
 @pytest.mark.parametrize("mode", ["lmcache_driven", "engine_driven"])
-def test_vllm_uses_lmcache_again_after_a_quick_restart(cluster, tmp_path, mode):
+def test_vllm_uses_lmcache_again_after_a_quick_restart(start_cluster, tmp_path, mode):
+    cluster = start_cluster()  # Its own, since all of its values are counted.
     with ExitStack() as stack:
         adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
         port = stack.enter_context(lmcache_server(adapter))
