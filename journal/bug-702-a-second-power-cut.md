@@ -12,7 +12,20 @@ request from an heir too. Otherwise it would count as lost after the order.
 
 **The tests.** `test_pins_outlast_a_second_power_cut`, and `DurablePins.*`, which catch `yield-found-rows` and `spare-found-pins`.
 
-**The cost.** A lookup for each such victim. Unclaimed pins cannot move, so a large pin that finds no stretch between them is written only after the order.
+**The cost.** A lookup for each such victim.
 
-**Still open:** a second power cut loses such a pin, as `test_a_large_pin_outlasts_a_second_power_cut` shows. No fix has been tried.
-A claim without the order would break the disk's rule 11. So the pins in the way would have to be copied through the pool to new rows that stay unclaimed.
+## The rest: a large pin among unclaimed ones
+
+**How it showed.** A pin of 3 MiB found no stretch between small unclaimed pins. It was written only after the order, so a second power cut lost it.
+
+**The cause.** A pin moved only from its saved copy in memory, which an unclaimed one lacks. A claim without the order would break the disk's rule 11.
+
+**The fix.** `FoundMoves` reads such a pin into a reservation in the pool, and writes it to a spare row. Nothing finds either. Once the spare is durable it takes the first row's place, still unclaimed.
+The first keeps its pages until its clear is durable ([820](bug-820-a-moved-pins-pages-are-reused.md)). If the pin is claimed or ends meanwhile, or the read, the write or a sync fails, the spare is dropped.
+
+**Not chosen.** To supersede the first row at once, as a saved pin's move does. For a while no row would count as found, and `KeptDisk` ends its doubt when none is left.
+
+**The tests.** `test_a_large_pin_outlasts_a_second_power_cut`, and `ALargePinAmongUnclaimedOnes.*`.
+
+**The cost.** A read and a write of each pin in the way, and two syncs, for which other writes wait. After a move that fails none begins for 2 s, and a stopping owner begins none.
+Pins as large as the new one still do not move ([850](bug-850-a-pin-fits-no-gap.md)).

@@ -35,5 +35,6 @@ The p99 is within the old range, though its median is 5% higher. The slowest res
 - If no other disk is sound, a pin's last durable copy stays where it is, unless a stop needs to move it. A drain then waits, and a shutdown leaves the pin short of a live copy ([703](bug-703-a-power-cut-after-a-move.md)).
 - Room that a pin has left on a disk is free only after two syncs ([820](bug-820-a-moved-pins-pages-are-reused.md)).
 - There is one more kind of event, `dropped_copy`. Such a value is short of a copy until it is repaired ([707](bug-707-evictions-told-as-bad-copies.md)).
+- Unclaimed pins that make way for a larger one are read and written again, and other writes wait for that ([702](bug-702-a-second-power-cut.md)).
 - Engines' caches start cold, and some of their settings are refused.
 - Everything new on the wire and on masters' disks is format 12.

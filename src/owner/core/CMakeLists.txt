@@ -17,6 +17,7 @@ add_library(poolkv_owner_core STATIC
   disk/disk_operations.cc
   disk/disk_scrubber.cc
   disk/disk_tier.cc
+  disk/found_moves.cc
   disk/found_victims.cc
   disk/loader.cc
   disk/page_allocator.cc

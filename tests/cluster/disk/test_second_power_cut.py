@@ -5,7 +5,6 @@ import time
 import pytest
 
 from harness import KIB, MIB, Cluster, payload, put_eventually
-from known_bugs import known_bug, promise
 from reboots import (
     Start,
     await_call_for_order,
@@ -39,7 +38,7 @@ def test_pins_outlast_a_second_power_cut(start_cluster: Start) -> None:
     assert lost == []
 
 
-@pytest.mark.parametrize("among_pins", [False, pytest.param(True, marks=known_bug(702))])
+@pytest.mark.parametrize("among_pins", [False, True])
 def test_a_large_pin_outlasts_a_second_power_cut(start_cluster: Start, among_pins: bool) -> None:
     fleet = start_with_disks(start_cluster, "16MiB")
     store = fleet.connect(0)
@@ -51,6 +50,4 @@ def test_a_large_pin_outlasts_a_second_power_cut(start_cluster: Start, among_pin
     put_eventually(store, "large", large, pin=True)
     black_out(fleet)
     fleet.tool("reclaim-disks")
-    is_kept = contents(fleet.owners[0], ["large"]) == {"large": large}
-    with promise():
-        assert is_kept
+    assert contents(fleet.owners[0], ["large"]) == {"large": large}

@@ -122,6 +122,60 @@ TEST_F(DurablePins, DoNotGiveWayThereThoughTheirRowsAreUnmarked) {
   EXPECT_TRUE(has(1));
 }
 
+class ALargePinAmongUnclaimedOnes : public DurablePins {
+ protected:
+  static constexpr uint64_t kLarge = 1023;
+
+  ALargePinAmongUnclaimedOnes() {
+    while (last_ < 2 * (kOnADisk * 7 / 8 - 4)) {
+      EXPECT_TRUE(save(++last_, /*pin=*/true, /*size=*/1));
+      EXPECT_TRUE(save(++last_, /*pin=*/false));
+    }
+    rig_.pass(2s);
+    crash_all();
+  }
+
+  void save_large() {
+    ASSERT_TRUE(save(kLarge, /*pin=*/true, 24 * kSize));
+    rig_.pass(1s);
+  }
+
+  void expect_one_row_for_each_pin() {
+    EXPECT_TRUE(rig_.drive(0).row_of(key(kLarge)));
+    const auto key_of = [](const owner::DiskRow& row) { return row.value.key; };
+    for (uint64_t pin = 1; pin < last_; pin += 2) {
+      ASSERT_EQ(std::ranges::count(rig_.drive(0).rows(), key(pin), key_of), 1) << pin;
+    }
+  }
+};
+
+TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenBeforeTheOrder) {
+  save_large();
+  expect_one_row_for_each_pin();
+  reclaim_disks();
+  for (uint64_t pin = 1; pin < last_; pin += 2) {
+    ASSERT_TRUE(has(pin)) << pin;
+  }
+}
+
+TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenThoughTheOrderComesAmidTheirMoves) {
+  rig_.drive(0).set_holding_syncs(true);
+  save_large();
+  EXPECT_FALSE(rig_.drive(0).row_of(key(kLarge))) << "their old rows still have the pages";
+  reclaim_disks();
+  rig_.drive(0).set_holding_syncs(false);
+  rig_.pass(5s);
+  expect_one_row_for_each_pin();
+}
+
+TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenThoughTheirFirstMovesFail) {
+  rig_.drive(0).set_full(true);
+  save_large();
+  rig_.drive(0).set_full(false);
+  rig_.pass(5s);
+  expect_one_row_for_each_pin();
+}
+
 class DurablePinsInKeptPools : public DurablePins {
  protected:
   DurablePinsInKeptPools() : DurablePins(2, /*has_keepers=*/true) {}

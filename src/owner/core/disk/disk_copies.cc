@@ -145,11 +145,33 @@ DiskCopy* DiskCopies::move_out_of(PageRun stretch, DiskCopy& copy) {
 }
 
 void DiskCopies::reinstate(DiskCopy& superseded) {
-  const DiskRow& row = superseded.row;
-  superseded_.erase(row.id);
+  superseded_.erase(superseded.row.id);
+  make_findable(superseded.row);
+  set_stage(superseded, DiskStage::kSaved);
+}
+
+DiskCopy* DiskCopies::add_spare(PageRun outside, const DiskCopy& found) {
+  DiskCopy* spare = add_outside(outside, found.record(), found.grant, {last_used(found)});
+  if (spare != nullptr) {
+    by_key_.erase({spare->row.value.key, spare->row.id});
+    make_findable(found.row);
+  }
+  return spare;
+}
+
+void DiskCopies::replace(DiskCopy& found, DiskCopy& spare) {
+  add_to_total(spare, -1);
+  spare.stage = DiskStage::kFound;
+  spare.is_in_memory = found.is_in_memory;
+  add_to_total(spare, +1);
+  make_findable(spare.row);
+  superseded_.insert(found.row.id);
+  end(found);
+}
+
+void DiskCopies::make_findable(const DiskRow& row) {
   by_value_[row.value.id] = row.id;
   by_key_.emplace(row.value.key, row.id);
-  set_stage(superseded, DiskStage::kSaved);
 }
 
 void DiskCopies::on_synced(DiskResult result) {
@@ -233,10 +255,11 @@ void DiskCopies::end(DiskCopy& copy) {
     drive_->clear(copy.row.id);
   }
   set_alone(copy, false);
-  if (superseded_.erase(copy.row.id) == 0) {
+  if (find(copy.row.value.id) == &copy) {
     by_value_.erase(copy.row.value.id);
     by_key_.erase({copy.row.value.key, copy.row.id});
-  } else if (enforced(Safeguard::kKeepMovedPages)) {
+  }
+  if (superseded_.erase(copy.row.id) > 0 && enforced(Safeguard::kKeepMovedPages)) {
     ++copy.operations;
     unsynced_clears_.push_back(copy.row.id);
   }
@@ -335,8 +358,7 @@ void DiskCopies::list_found(const DiskCopy& copy, bool is_listed) {
 
 DiskCopy& DiskCopies::fill(DiskRow row, DiskStage stage, const Age& age) {
   DiskCopy& copy = at(row.id);
-  by_value_[row.value.id] = row.id;
-  by_key_.emplace(row.value.key, row.id);
+  make_findable(row);
   for (const PageRun run : row.runs) {
     by_page_[run.first] = row.id;
   }

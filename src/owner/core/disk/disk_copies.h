@@ -16,7 +16,7 @@ enum class DiskStage : uint8_t {
   kFound,    // An earlier run has left its row. It only takes up room.
   kClaimed,  // Its shard has been asked to name this run in that one's place.
   kWriting,
-  kPrepared,    // It is written, for a repair whose record does not name this owner yet.
+  kPrepared,    // It is written, as a spare or for a repair that has yet to commit.
   kSaved,       // The record names this owner, and may do so for this copy alone.
   kEvicting,    // It still does, and its shard has been asked to end the value.
   kSuperseded,  // It is being moved, and stays for an heir until its new row is durable.
@@ -106,6 +106,9 @@ class DiskCopies {
   DiskCopy* move_out_of(PageRun stretch, DiskCopy& copy);
   const absl::btree_set<DiskRowId>& superseded() const { return superseded_; }
   void reinstate(DiskCopy& superseded);
+  // A second row for a found pin. Nothing finds it until it replaces the first.
+  DiskCopy* add_spare(PageRun outside, const DiskCopy& found);
+  void replace(DiskCopy& found, DiskCopy& spare);
   // An heir prefers a superseded row, so one that has ended keeps its pages until its clear is
   // durable.
   bool awaits_sync() const { return !unsynced_clears_.empty(); }
@@ -170,6 +173,7 @@ class DiskCopies {
   DiskCopy* add_outside(PageRun stretch, const protocol::Record& record, Epoch grant,
                         const Age& age);
   DiskCopy& fill(DiskRow row, DiskStage stage, const Age& age);
+  void make_findable(const DiskRow& row);
   void keep_turn_if_inherited(const DiskCopy& copy);
   void set_alone(DiskCopy& copy, bool is_alone);
   uint64_t reserved_for(const DiskCopy& copy) const;

@@ -174,6 +174,9 @@ std::optional<DiskEvictor::Stretch> DiskEvictor::find_stretch(const Stretch& wan
 }
 
 bool DiskEvictor::can_move(const DiskCopy& copy, uint64_t for_pages) const {
+  if (found_moves_.can_move(copy)) {
+    return copy.pages() < for_pages && !is_stopping_;
+  }
   return copy.stage == DiskStage::kSaved && copy.pages() < for_pages &&
          (!copy.row.is_pinned || copy.pages() < pages_of_stuck_pin_) &&
          copies_.is_saved_in_memory(copy.row.value.id);
@@ -204,7 +207,7 @@ void DiskEvictor::displace(DiskCopy& copy) {
 uint64_t DiskEvictor::pages_coming() const {
   return std::max<uint64_t>(disk_.pages_in(DiskStage::kEvicting), disk_.evicting().size()) +
          disk_.pages_in(DiskStage::kSuperseded) + disk_.pages_in(DiskStage::kEnded) +
-         copies_.cleared_pages() + found_.pages_coming();
+         copies_.cleared_pages() + found_.pages_coming() + found_moves_.pages_coming();
 }
 
 void DiskEvictor::evict(DiskCopy& victim) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/copies/copies.h"
+#include "owner/core/disk/found_moves.h"
 #include "owner/core/disk/found_victims.h"
 
 namespace poolkv::owner {
@@ -9,12 +10,14 @@ namespace poolkv::owner {
 // evicted by its shard, as one in the pool would be. Unclaimed rows give way only to pins.
 class DiskEvictor {
  public:
-  DiskEvictor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
+  DiskEvictor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups,
+              const FoundMoves& found_moves)
       : context_(context),
         links_(links),
         copies_(copies),
         disk_(copies.disk()),
-        found_(context, links, disk_, lookups) {}
+        found_(context, links, disk_, lookups),
+        found_moves_(found_moves) {}
 
   // Restores the headroom, and has at least so many more pages on their way. False if none are.
   bool make_room(uint64_t pages, bool is_for_pin = false);
@@ -57,6 +60,7 @@ class DiskEvictor {
   Copies& copies_;
   DiskCopies& disk_;
   FoundVictims found_;
+  const FoundMoves& found_moves_;
   Stretch stretch_;
   bool is_stopping_ = false;
   // These two make a stop's search end. A pin has room cleared for it again only if another has

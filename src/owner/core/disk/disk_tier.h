@@ -17,8 +17,9 @@ class DiskTier {
         pool_scrubber_(pool_scrubber),
         operations_(context, copies.disk()),
         loader_(context, copies, allocations, operations_, lost_copy_reports),
-        evictor_(context, links, copies, lookups),
-        write_behind_(context, copies, operations_, evictor_, pool_scrubber),
+        found_moves_(context, copies, allocations, operations_),
+        evictor_(context, links, copies, lookups, found_moves_),
+        write_behind_(context, copies, operations_, evictor_, found_moves_, pool_scrubber),
         scrubber_(context, copies.disk(), operations_, lost_copy_reports),
         pins_(context, copies, loader_, write_behind_) {}
 
@@ -77,6 +78,7 @@ class DiskTier {
   const Scrubber& pool_scrubber_;
   DiskOperations operations_;
   Loader loader_;
+  FoundMoves found_moves_;
   DiskEvictor evictor_;
   WriteBehind write_behind_;
   DiskScrubber scrubber_;

@@ -51,6 +51,7 @@ std::span<const WriteId> WriteBehind::unfit() const {
 }
 
 void WriteBehind::finish_moves() {
+  found_moves_.finish();
   for (auto next = disk_.superseded().begin(); next != disk_.superseded().end();) {
     DiskCopy& former = disk_.at(*next);
     const WriteId value = former.row.value.id;
@@ -68,10 +69,10 @@ void WriteBehind::finish_moves() {
 }
 
 bool WriteBehind::awaits_sync() const {
-  return std::ranges::any_of(disk_.superseded(), [&](DiskRowId row) {
-    const DiskCopy* moved = disk_.find(disk_.at(row).row.value.id);
-    return moved != nullptr && moved->is_saved();
-  });
+  return found_moves_.awaits_sync() || std::ranges::any_of(disk_.superseded(), [&](DiskRowId row) {
+           const DiskCopy* moved = disk_.find(disk_.at(row).row.value.id);
+           return moved != nullptr && moved->is_saved();
+         });
 }
 
 void WriteBehind::poll() {
@@ -152,7 +153,14 @@ bool WriteBehind::try_write(const Hold& source, const protocol::Record& record, 
 }
 
 bool WriteBehind::move_pins() {
-  while (DiskCopy* pin = window_.has_room() ? evictor_.take_pin_to_move() : nullptr) {
+  while (DiskCopy* pin = window_.has_room() && found_moves_.has_room() ? evictor_.take_pin_to_move()
+                                                                       : nullptr) {
+    if (pin->is_found()) {
+      if (!found_moves_.begin(*pin, evictor_.stretch())) {
+        return evictor_.on_no_room_for(*pin);
+      }
+      continue;
+    }
     DiskCopy* moved = disk_.move_out_of(evictor_.stretch(), *pin);
     if (moved == nullptr) {
       return evictor_.on_no_room_for(*pin);

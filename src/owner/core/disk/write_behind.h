@@ -15,12 +15,13 @@ namespace poolkv::owner {
 class WriteBehind {
  public:
   WriteBehind(Context& context, Copies& copies, DiskOperations& operations, DiskEvictor& evictor,
-              Scrubber& scrubber)
+              FoundMoves& found_moves, Scrubber& scrubber)
       : context_(context),
         copies_(copies),
         disk_(copies.disk()),
         operations_(operations),
         evictor_(evictor),
+        found_moves_(found_moves),
         scrubber_(scrubber) {}
 
   DiskAdmission& admission() { return admission_; }
@@ -73,6 +74,7 @@ class WriteBehind {
   DiskCopies& disk_;
   DiskOperations& operations_;
   DiskEvictor& evictor_;
+  FoundMoves& found_moves_;
   Scrubber& scrubber_;
   DiskAdmission admission_;
 
