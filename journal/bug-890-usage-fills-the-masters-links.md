@@ -10,6 +10,6 @@
 
 **Not chosen.** A sparse answer, which would not help once the namespaces have values.
 
-**Cost.** With three masters and 48 shards, counts grow older beyond 100 namespaces: about a second at 1,000, and by arithmetic ten seconds with 512 shards. A pin near its quota waits that long for its verdict, and eviction heeds a quota that much later.
+**Cost.** With three masters and 48 shards, counts grow older beyond 100 namespaces: about a second at 1,000, and by arithmetic ten seconds with 512 shards. A pin near its quota waits that long for its verdict, as does every pin under a quota after a failover of the root. Eviction heeds a quota that much later.
 
 **Test.** `test_a_quota_among_many_namespaces_fills_no_link`.

@@ -32,7 +32,7 @@ The p99 is within the old range, though its median is 5% higher. The slowest res
 - Older clients' puts take 12 to 53% longer, since the owner adds the second CRC. Clients of 0.1 have no local hits.
 - A queued put of 32 MiB holds an event loop up for 7 to 11 ms ([K15](bug-K15-a-call-that-misses-its-cancellation.md)). An engine's worker hashes its libraries for about 8 s as it starts.
 - A pin's repair waits for a write and a sync. The root commits two entries a second while disks are written.
-- If no other disk is sound, a pin's last durable copy stays where it is, unless a stop needs to move it. A drain then waits, and a shutdown leaves the pin short of a live copy ([703](bug-703-a-power-cut-after-a-move.md)).
+- If no other disk is sound, a pin's last durable copy stays where it is, unless a stop needs to move it. A drain then waits, and a shutdown leaves the pin short of a live copy ([703](bug-703-a-power-cut-after-a-move.md)). A holder that [stays away](bug-886-no-repair-beside-bad-disks.md) is repaired all the same.
 - Room that a pin has left on a disk is free only after two syncs ([820](bug-820-a-moved-pins-pages-are-reused.md)).
 - There is one more kind of event, `dropped_copy`. Such a value is short of a copy until it is repaired ([707](bug-707-evictions-told-as-bad-copies.md)).
 - Unclaimed pins that make way for a larger one are read and written again, and other writes wait for that ([702](bug-702-a-second-power-cut.md)).

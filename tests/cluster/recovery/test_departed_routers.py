@@ -77,3 +77,9 @@ def test_a_router_that_has_left_is_a_problem_until_it_is_removed(fleet: Changing
     wait_until(lambda: f"silent owners: {router.name}" in fleet.problems(), "it is missed")
     assert fleet.tool("remove", router.name).returncode == 0
     fleet.await_health(fleet.owners[0].name)
+
+
+def test_a_router_that_has_crashed_is_a_problem(fleet: ChangingFleet) -> None:
+    (router,) = start_routers(fleet, 1)
+    router.kill()
+    wait_until(lambda: f"silent owners: {router.name}" in fleet.problems(), "it is missed")
