@@ -83,11 +83,7 @@ bool FoundMoves::may_go_on(const DiskCopy& spare) {
 
 void FoundMoves::read(DiskCopy& spare) {
   operations_.read(*source_of(spare), moves_.at(spare.row.id).buffer->extent,
-                   [this, &spare](DiskCopy& source, std::optional<DiskResult> result) {
-                     if (result == DiskResult::kMismatch && source.is_found()) {
-                       context_.host.on_bad_copy(source.row.value, BadCopy::kDamagedOnDisk);
-                       disk_.end(source);
-                     }
+                   [this, &spare](DiskCopy& /*source*/, std::optional<DiskResult> result) {
                      if (result == DiskResult::kDone && may_go_on(spare)) {
                        write(spare);
                      } else {
