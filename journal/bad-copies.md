@@ -68,7 +68,7 @@ served for two minutes, and after five a repair took 81 s.
 Only the last was built. An engine does not know that what it read was wrong, so it has no reason to save that
 block sooner than any other, and the recheck was a second scrub at a rate that the workers chose.
 
-That broke promise 1, and [bug 5](bug-05-save-on-a-bad-copy.md) has what came after.
+That broke promise 1, and [bug 5](bugs/05-save-on-a-bad-copy.md) has what came after.
 
 With eight threads that save 256 MiB of present blocks in a loop, a write after a commit is now served for 0.13 s,
 and 99 values are back at R copies 3.8 s after their holder is killed. One such save takes 0.8 ms.

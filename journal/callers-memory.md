@@ -64,7 +64,7 @@ with a `bytearray` or an `mmap`. NumPy is not affected, since it keeps an export
 That copy used to be reserved within the budget, for all slots at once, so half a budget of slots
 with live arrays was the most that could be committed. The owner now admits such copies beyond it.
 There is at most one for each slot, so twice the budget always suffices, and each ends at its commit.
-Since [a slot's buffer became private](bug-27-stray-writes.md#a-late-dma), no such second room is needed.
+Since [a slot's buffer became private](bugs/27-stray-writes.md#a-late-dma), no such second room is needed.
 
 ## A forked child
 

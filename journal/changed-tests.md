@@ -4,7 +4,7 @@ Somebody who had written none of them read every test and model that lost or cha
 
 | Test | What had changed | Verdict |
 |---|---|---|
-| `NoLeaseIsKeptAfterAnElection` | It had come to cover only a leader whose link closes. | **Looser**, and it hid [bug 360](bug-360-overwrites-wait-after-a-failover.md). It is back. |
+| `NoLeaseIsKeptAfterAnElection` | It had come to cover only a leader whose link closes. | **Looser**, and it hid [bug 360](bugs/360-overwrites-wait-after-a-failover.md). It is back. |
 | `test_a_share_of_each_chain_reaches_the_masters` | Probes and reads could add up to between 3.2 and 5.8, in place of 4.8. | **Looser**, though the old bounds were off centre. The sum has bounds as narrow as those again, around the 4.4 that both make. |
 | `LoadShedderTest` | All saves went before any read, and one lap of 140 ms shed none. | Promise P6 has changed with the design, and one such lap now sheds a fifth. The new rule is checked as exactly. |
 | `ALeaseThatTheWriterHasEndedIsNotRenewedByAnOldClock` | It expects no `Lapsed`, since the lease only pauses. | As strict. `AnEpochEndsOnceItsOwnerHasLongBeenSilent` has that part. |
@@ -41,15 +41,15 @@ Somebody who had written none of them read every test, model and promise that lo
 
 | Change | Verdict |
 |---|---|
-| The rolling restart of three owners fell from 85% to 64% full. | **Looser.** [The reason](bug-K3-drains-evict.md) is sound, but the evictions that K3 named remain. That case is back, and expected to fail. |
-| `test_pins_spread_again_when_an_owner_is_back` stops an owner at 64.5% pinned, not 70%. | As strict, since only that still fills the others. But it shows that [bug 70](bug-70-pins-stay-heaped.md) remains there, so that is open again. |
+| The rolling restart of three owners fell from 85% to 64% full. | **Looser.** [The reason](bugs/K3-drains-evict.md) is sound, but the evictions that K3 named remain. That case is back, and expected to fail. |
+| `test_pins_spread_again_when_an_owner_is_back` stops an owner at 64.5% pinned, not 70%. | As strict, since only that still fills the others. But it shows that [bug 70](bugs/70-pins-stay-heaped.md) remains there, so that is open again. |
 | Bug 70's test drains for 20 s, not 60. | As strict. It now awaits the owner's end too, which would outlast the harness's patience. Each put has one try, and the first must end while the owner runs. |
-| The witness record's power cut has `hogs_cores`. | The guarantee assumes a quick sync, so the test may too. But a slow one is part of [bug 18](bug-18-old-backups.md), and now has a test that is expected to fail. |
+| The witness record's power cut has `hogs_cores`. | The guarantee assumes a quick sync, so the test may too. But a slow one is part of [bug 18](bugs/18-old-backups.md), and now has a test that is expected to fail. |
 | `--hang-timeout` rose from 3 s to 8 s. | **Looser**, with no reason given. It is 3 s again, and passed 15 runs of 15 with eight tests on three cores. |
 | The owner with an unusable disk had 60 s to stop, not 10. | **Looser.** It is 10 s again, and passed likewise. |
 | `test_forks.py` gives the backups a list of only themselves. | The fix of bug 18 forbids the fork otherwise. The checks are the same. |
 | `test_host_names.py` and `test_finding_masters.py` cut a link before they look for advice. | Without the cut the fleet now heals, which other tests require. |
-| `recover.pml` asks for progress only with most of the listed owners. | Safety is stronger, and progress weaker. That is [bug 813](bug-813-departed-routers-hold-a-roll-call.md). |
+| `recover.pml` asks for progress only with most of the listed owners. | Safety is stronger, and progress weaker. That is [bug 813](bugs/813-departed-routers-hold-a-roll-call.md). |
 | The simulator allows two kinds of repair in an announced restart. | Sound. One needs a row that the drive has really lost, and the other a vacancy that an owner without its disk has left. Neither excuses a loss. |
 | `store-with-lease` and `spare-slow-disks` left the simulator. | Unit tests must catch those. |
 | `test_no_node_can_join_or_take_anothers_name` asks for the status until it is answered. | It compares the same incarnations, and was never about time. |

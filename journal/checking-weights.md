@@ -1,6 +1,6 @@
 # A check of the weights that nobody waits for
 
-No block is saved before a check that began after its step has found the weights unchanged ([bug 26](bug-26-direct-writes-in-vllm.md)). That check was a blocking call from
+No block is saved before a check that began after its step has found the weights unchanged ([bug 26](bugs/26-direct-writes-in-vllm.md)). That check was a blocking call from
 the scheduler. With a model of 135M on a CPU it took 180 ms, and a first token that hit nothing took 404 ms, against 187 without poolkv.
 
 ## The speed of a check

@@ -13,7 +13,7 @@ crashes of all owners, and handovers beside cuts with three and five masters.
 | 5cb0145a to 899a8735: every scenario | 200000 to 200239 | 89 of 93 | 9,926,465 | 930 |
 | ac0c9ff3 to 05f88d7d, after the fix of bug 325: about half of them | 200204, and 200301 to 200512 | 42 of 46 | 4,332,009 | 468 |
 
-Most had 25 s of faults. The counts are of the runs that held, which had over 500,000 hits from disk. Of the other eight, five lost leases in a flood, and one was [bug 325](bug-325-a-fenced-owner-follows-hints.md).
+Most had 25 s of faults. The counts are of the runs that held, which had over 500,000 hits from disk. Of the other eight, five lost leases in a flood, and one was [bug 325](bugs/325-a-fenced-owner-follows-hints.md).
 In two, the checker's operator gave `poolkv recover` without `--data-dir`. Those seeds passed once it followed the guide. Five more runs with disks, from seed 200601, held at 47da009a.
 
 **What it cannot show.** With disks, an owner's bytes can only be bounded, since the status does not say what is in both tiers. Its copies are counted exactly. A kill loses no unsynced write. These runs had no named
@@ -35,7 +35,7 @@ The simulator ran 5,330 seeds from 20000000: plain, with each flag, with four se
 
 | With | What failed | Seeds |
 |---|---|---|
-| `--disks --zones` | [Bug 326](bug-326-copies-on-disks-stay-in-one-zone.md), which is open | 7 of 165 |
+| `--disks --zones` | [Bug 326](bugs/326-copies-on-disks-stay-in-one-zone.md), which is open | 7 of 165 |
 | The same | The p99 of reads grew 3.1 times | 21060042 |
 | `--disks` | A save counted on a copy that the oracle had not seen | 21000222 |
 
@@ -109,7 +109,7 @@ Of quotas, it checks only that a refused pin never takes effect, and that no pin
 | With the fix of bug 300 | `all-owners` twice, `all-owners-r1`, `clears` and `storm`, with namespaces; `clear-storm` and `kept-storm` | 104004, and 106000 to 106005 | 6 of 7 | 1,257,772 | 96 |
 
 Each had about 45 s of faults. The counts are of the runs that held. The last `kept-storm` was stopped without a verdict, by a bug of the harness that is still open: `restart_in_turn` waits for health
-while the pins of `fill_pools` keep the pools full. **The failure in the third row was [bug 300](bug-300-a-tenant-never-reconnects.md).** A first try of those seven is void: the checker's director had been put at the simulator's low priority,
+while the pins of `fill_pools` keep the pools full. **The failure in the third row was [bug 300](bugs/300-a-tenant-never-reconnects.md).** A first try of those seven is void: the checker's director had been put at the simulator's low priority,
 and made seven calls in half a minute.
 
 **Three storms first failed for want of cores.** `calls-storm`, `operator-storm` and `operator-storm-5` shared one scheduling group beside some 150 others on 16 full cores. Their masters logged stalls of 150 to 350 ms

@@ -102,7 +102,7 @@ A busy engine also spends up to 5% of its time on checking its weights.
 | If most masters restart, the fleet waits for every master and most owners, or for `poolkv recover` on each waiting master's host. | [the roll call](roll-call.md) |
 | A fleet that has lost most of one group's disks is formatted anew, and loses every value. | bugs 1 and 49 |
 | The tool gives no status and no order while a larger fleet, or one as large, claims the addresses of the one that answers. | bug 1 |
-| A master that cannot read its disk exits, and keeps its files for the operator. | [read errors](bug-read-error-taken-for-damage.md) |
+| A master that cannot read its disk exits, and keeps its files for the operator. | [read errors](bugs/read-error-taken-for-damage.md) |
 | A master exits if it is given a setting, such as `--replicas`, that differs from what its fleet was formatted with. | bug 105 |
 | A master from before a change of members may have to be wiped by hand. | bug 18 |
 | If every master is restored from a backup, the fleet stops until the right disks are back, or until it is formatted anew. | bug 60 |

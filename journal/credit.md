@@ -15,11 +15,11 @@ Figures here are from four cores of a **busy** machine, unless they say otherwis
 ## What was built
 
 - **The credit** (`save_credit.h`) takes the window's place. It is what the host delivers in 100 ms. The rate is measured only while there is a line, since otherwise it shows the demand.
-- **Shedding.** A `save` is refused at once if the line would take more than a sixteenth of its timeout, and has stood for as long. [That was later narrowed](bugs-261-263-saves-shed-without-need.md).
+- **Shedding.** A `save` is refused at once if the line would take more than a sixteenth of its timeout, and has stood for as long. [That was later narrowed](bugs/261-263-saves-shed-without-need.md).
 - **Twins** (`twins.h`). A save waits for another of the same key on its host, and then looks and verifies as ever. So it needs no rule of its own for a twin that aborts.
 - **A `Discard` ends its pull,** and a reminder asks for a sign of life before a target gets a rival.
 
-Those last two were not timed by themselves. The window's rules for [blocks that wait for room](bug-37-waiting-put-blocks-its-host.md) and for failovers were kept, and so was the look before a slot's commit, since slots are never shed.
+Those last two were not timed by themselves. The window's rules for [blocks that wait for room](bugs/37-waiting-put-blocks-its-host.md) and for failovers were kept, and so was the look before a slot's commit, since slots are never shed.
 
 ## What it took, with cores as the limit
 
@@ -64,7 +64,7 @@ A 16th let saved values fall to 84.9% in a burst, so it is **a 24th**.
 
 Three runs each, with default settings. "After" begins three seconds after the burst.
 
-**With cores as the limit, the aims are met** at 23a02b13, after [shedding was narrowed](bugs-261-263-saves-shed-without-need.md). One fleet at a time ran on four cores of a quiet VM, and "after" lasts 6 s.
+**With cores as the limit, the aims are met** at 23a02b13, after [shedding was narrowed](bugs/261-263-saves-shed-without-need.md). One fleet at a time ran on four cores of a quiet VM, and "after" lasts 6 s.
 
 | | Measured | Calm (one run), or the knee's | Aim |
 |---|---|---|---|

@@ -98,7 +98,7 @@ their values one by one, as `loss` events, which the fault harness rightly refus
   address of that master's former host, which ran on an empty disk. The tool took it for the master, and status advised the reset. It now
   ignores an empty disk anywhere but at the name's address, as the root does.
 
-**One case was mended only later**, as [bug 15](bug-15-empty-disk-gives-up.md). A master moves with its disk while a second is down, the third is then restored from an earlier backup, the
+**One case was mended only later**, as [bug 15](bugs/15-empty-disk-gives-up.md). A master moves with its disk while a second is down, the third is then restored from an earlier backup, the
 moved master is down, and its former host starts on an empty folder. The other two both have the old address, take that host for a replaced
 disk, and elect: 87 of 96 values were lost on real processes. Nothing that they know tells this from a lost volume, so only an order from
 an operator at every such recovery would close it, and unattended pods could then not recover. The guide now says to move a master only in a healthy

@@ -32,7 +32,7 @@ Every switch of the tier, and of its restarts, fails some seed. What first looke
 Every block of one size has the same CRC32C, page by page, so any mix of old and new pages would pass a CRC. Damage on a disk lies hidden until it is read, so "the fleet is whole again" no longer means
 that it can lose another machine. Waiting for a lap of the scrub after each fault would take minutes. Instead one machine has all the bad luck of a run, and no loss is ever excused.
 
-The first storm on full disks found [bug 335](bug-335-a-slow-disk-taken-for-hung.md), which 2,000 seeds had not.
+The first storm on full disks found [bug 335](bugs/335-a-slow-disk-taken-for-hung.md), which 2,000 seeds had not.
 
 Three first demands were wrong, and were changed:
 

@@ -97,7 +97,7 @@ poolkv-bench control --owners 2000 --masters 5 --duration 4 --load 0.3
 | | now | 1,187, 1,158, 1,104 | 115, 173, 217 of 300 | 0, 45, 1,153 | | |
 
 An overload now costs [saves first](../docs/internals/protocol.md#overload), and no leader changed in any of the newer runs in this table. But it can still
-feed itself. Masters that are short of cores can [change leaders](bug-43-groups-go-round.md), and each change ends the owners' leases on
+feed itself. Masters that are short of cores can [change leaders](bugs/43-groups-go-round.md), and each change ends the owners' leases on
 that shard and brings more lookups. [The runs on separate machines](#on-separate-machines) show that.
 
 ## Two masters lost for good

@@ -2,7 +2,7 @@
 
 **The problem.** The integrations wrap private methods of three engines, and checked the version of none. Two trials showed both ways in which that fails.
 With vLLM 0.30 a server died of an error that did not name poolkv or a version. And LMCache 0.6 speaks gRPC at a `tcp://` address, so that with a bare gRPC server in
-its place we gave back the pages of a transfer that was under way, which is how [a stalled server gave wrong tokens](bug-stalled-lmcache-server.md).
+its place we gave back the pages of a transfer that was under way, which is how [a stalled server gave wrong tokens](bugs/stalled-lmcache-server.md).
 Only an accident kept such blocks from the pool: 0.6 ends its keys with a tag, which our pattern refused.
 
 | Option | |

@@ -11,24 +11,24 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | Tests that connect just after an owner's restart, or a reset | 2 of 7, in one of them | The owner had no socket yet. | The harness waits for the socket, and for nothing else. |
 | `test_the_right_disks_can_go_back_one_at_a_time_while_workers_save` | 5 of 150 | It cut the power right after a put, and demanded that the first right disk have that put. Two disks of three are enough for a commit. Each time, the second disk ended the stop. | It waits until all three disks are idle before the cut. A second test has a first disk that lags. |
 | The simulator without `abstain-below-floor` | Always, at some commits | Every change shifts what the seeds do, and 5,000 of them seldom reached that rule or `fresh-quorum`. | Unit tests catch both switches. |
-| Fault scenarios on a machine with ten times more work than cores | 8 and 10 of 113 | Their masters stood still for 0.2 to 0.4 s, several times a second, and so kept no lease. With cores, all 113 passed. | None: they need a machine of their own. See [bug 43](bug-43-groups-go-round.md). |
+| Fault scenarios on a machine with ten times more work than cores | 8 and 10 of 113 | Their masters stood still for 0.2 to 0.4 s, several times a second, and so kept no lease. With cores, all 113 passed. | None: they need a machine of their own. See [bug 43](bugs/43-groups-go-round.md). |
 
 ## Those that the audit of 3b8f549 named
 
 | Test | The cause | The cure |
 |---|---|---|
-| `test_owners_take_nothing_from_the_leaders_of_another_fleet` | The system | [Bug 1](bug-01-owner-joins-a-stray-fleet.md) |
-| `test_a_master_that_is_well_can_be_replaced`, and *operator-storm* | The system | [An order takes effect once, and says so.](bug-order-reports-failure.md) |
-| *calls-storm* | The system | [Bug 32](bug-32-handshake-without-a-deadline.md) |
-| The simulator's `--overload` | The system | [A lap is cut short within a frame.](bug-lap-overruns-within-a-frame.md) |
-| Chaos, seed 7770901 | The system | [Bug 14](bug-14-removed-voter-counts.md) |
+| `test_owners_take_nothing_from_the_leaders_of_another_fleet` | The system | [Bug 1](bugs/01-owner-joins-a-stray-fleet.md) |
+| `test_a_master_that_is_well_can_be_replaced`, and *operator-storm* | The system | [An order takes effect once, and says so.](bugs/order-reports-failure.md) |
+| *calls-storm* | The system | [Bug 32](bugs/32-handshake-without-a-deadline.md) |
+| The simulator's `--overload` | The system | [A lap is cut short within a frame.](bugs/lap-overruns-within-a-frame.md) |
+| Chaos, seed 7770901 | The system | [Bug 14](bugs/14-removed-voter-counts.md) |
 | Chaos, 10 other seeds of 9,600 | It waited 30 s for a leader that was held down for 80, by design. | Every group must still be in place, with a leader, within 30 s. Only its return to its first voter may take the longest hold-down besides. |
 | `test_leases_that_fill_a_pool_refuse_puts_until_they_end` | A value was evicted before its get. | It puts that value again. |
 | `twin_of`, in test_recovery.py | `free_port()` gave one port twice. | A port stays claimed for as long as the process that got it runs. |
 | `test_a_failed_pull_has_the_source_recheck_its_copy` | The pull from the bad holder was withdrawn before it failed. | The good holder is paused meanwhile. |
 | `test_alerts_and_dashboard_use_metrics_that_promtool_accepts` | A master that leads nothing lacks some metrics. | It waits until that master leads. |
-| The simulator's seed 2950 | The check | [A late drain is ended first.](bug-late-drain-in-the-simulator.md) |
-| The rolling restart, `test_masters_are_added_replaced_and_removed`, and *refounding* | Five runnable threads for each core | None: they need their cores. See [bug 43](bug-43-groups-go-round.md). |
+| The simulator's seed 2950 | The check | [A late drain is ended first.](bugs/late-drain-in-the-simulator.md) |
+| The rolling restart, `test_masters_are_added_replaced_and_removed`, and *refounding* | Five runnable threads for each core | None: they need their cores. See [bug 43](bugs/43-groups-go-round.md). |
 
 ## Found by the first run of the shorter cycle
 
@@ -42,7 +42,7 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | `test_a_bad_copy_is_reported_and_fetched_anew_within_the_call[restore]` | The system, in 5 runs of 43 under load. A worker reported two bad copies. The owner dropped the first, and the next read waited for it while holding the second, which then proved bad too. That was answered "no source", and ended the prefix. | The worker is told to ask again. |
 | `test_a_request_costs_what_a_real_owners_does[views]` | Starved synthetic owners put twice as many requests into a frame. | It has the cores to itself. |
 | The same, near its limit of 25% | The benchmark sent a fifth more frames than real owners. It commits blocks of 1 MiB in turn, while the test's small ones are committed together. | The test gives it `--small-blocks`. In one run it then sent 6 to 8% fewer. Its default is unchanged. |
-| `test_a_rolling_restart_under_the_main_job` | [Saves were shed without need](bugs-261-263-saves-shed-without-need.md). It also fails with under one core, which its load fills. | The system; and it has the cores to itself. |
+| `test_a_rolling_restart_under_the_main_job` | [Saves were shed without need](bugs/261-263-saves-shed-without-need.md). It also fails with under one core, which its load fills. | The system; and it has the cores to itself. |
 | Any scenario of `test_the_promises_hold`, with "Bad address" before it began | Threads start the scenarios while pytest sets and removes a variable for each test. Python starts a child with `vfork`, so its `exec` read the list of variables while that moved. A loop that does just this failed 144 times of 6,069. | The children get a copy of the environment: none of 13,348 failed. No other thread that starts processes outlives its test. |
 | `test_one_wrong_block_of_any_group_or_stage_would_be_noticed[llama4]` | It swaps the last block that each group saved, but batches are saved side by side, and any could be noted last. Some other swaps change the log-probabilities and no token. | The blocks are listed in the order of their tokens. |
 

@@ -1,7 +1,7 @@
 # Fuzzers that meet a fleet at work
 
 **The problem.** The fuzzers for messages fed two owners with one tiny value. Nothing was ever evicted or repaired, no get
-needed a fetch, and the rig's consensus ignored `reset` and `recover`, where [bug 49](bug-49-forged-reset.md) lay.
+needed a fetch, and the rig's consensus ignored `reset` and `recover`, where [bug 49](bugs/49-forged-reset.md) lay.
 They also make a fleet for each input, and so try only about 50 a second. libFuzzer lengthens its inputs by the count of
 runs, so those of CI's five seconds were no longer than four bytes.
 

@@ -250,8 +250,8 @@ they showed bugs 2, 4, 6, 7, 9, 13, 29, 32 and 33. Its 42 scenarios and our stor
 
 | Found | Outcome |
 |---|---|
-| Five masters that were starved alike changed leaders, and owners lost leases (`overload-5`). | That is what remains of [bug 43](bug-43-groups-go-round.md). |
-| After a reset of some shards, the root waited for `recover --without`, as the status said (`lost-shards`, seed 940017). | The fleet was right, by [bug 15](bug-15-empty-disk-gives-up.md). The guide and the harness's operator now give that order. |
+| Five masters that were starved alike changed leaders, and owners lost leases (`overload-5`). | That is what remains of [bug 43](bugs/43-groups-go-round.md). |
+| After a reset of some shards, the root waited for `recover --without`, as the status said (`lost-shards`, seed 940017). | The fleet was right, by [bug 15](bugs/15-empty-disk-gives-up.md). The guide and the harness's operator now give that order. |
 
 Both harnesses' operators give `recover --without` only where the status asks for it. Ours also has to do so before it deletes its ballast, as `disaster`
 showed with seed 2. And it gives a stopping owner the second signal only if that says that it stays, while another fault is in force.
@@ -269,7 +269,7 @@ had seed 84001. No run was repeated.
 | the same, with the first fixes of 184 and 185 | 33 | 10,131,795 | 1,282 | none |
 | deddea71 | 38 | 16,018,811 | 1,391 | `overload` 84001: *load*; `overload-5` 84001: *load*; `overload` 85001: *load* |
 
-**No answer was wrong, and no value was lost without cause.** The first six breaks are [bugs 183 to 185](bugs-183-185-the-roll-call-waits.md), which are fixed.
+**No answer was wrong, and no value was lost without cause.** The first six breaks are [bugs 183 to 185](bugs/183-185-the-roll-call-waits.md), which are fixed.
 
 **Bug 186: load moves all shards of a small fleet.** At deddea71 one master leads them all. When the masters share a busy core, it is the busiest, and hands all 48 to an idle peer, which then fares the same.
 Owners lose their leases each time, so that is [no longer the default](one-leader.md#why-it-is-not-the-default). Two more runs of 80 s, side by side on six cores each, are in the last row:
@@ -284,7 +284,7 @@ to lead one group, and the tool did not have its address. That is a guess at the
 
 ## After the last fixes
 
-A checker that wrote none of them read the fixes of bugs 183 to 185, and found [two losses](bugs-187-188-a-floor-outlives-its-log.md) that no run had shown. It fixed those itself, and nobody else has read that fix.
+A checker that wrote none of them read the fixes of bugs 183 to 185, and found [two losses](bugs/187-188-a-floor-outlives-its-log.md) that no run had shown. It fixed those itself, and nobody else has read that fix.
 Then `storm`, `storm-5`, `disks`, `old-hosts`, `procedures` and `stops` ran for 120 s on fresh seeds, up to 15 at once on 28 cores. No rule changed, and no run was repeated.
 
 | Commit | Seeds | Runs | Operations | Faults | Broken |

@@ -2,7 +2,7 @@
 
 **The problem.** At 600 hosts' rate five masters refused a quarter of the saves, and a lookup's p99 was 250 ms. Every request took its shard's lock, and dragged that lock, the leases, the grants and
 three links' queues from core to core. The consensus thread did every shard's chores and waited for its entries, so link threads were given a lower priority to protect it. Starved masters then
-answered their owners too late ([bug 43](bug-43-groups-go-round.md)).
+answered their owners too late ([bug 43](bugs/43-groups-go-round.md)).
 
 **The choice** is in [architecture.md](../src/master/README.md#a-masters-threads). A lane is only a short cut: whatever a link thread cannot answer goes to the writer, which runs the leader's code as it was.
 

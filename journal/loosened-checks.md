@@ -31,11 +31,11 @@ Now every shard must save and answer meanwhile.
 **The harness corrects an owner's `--masters` once half of its addresses are wrong.** It used to correct every daemon's at every move, which hid bug 31. The
 step that is left is one that the guide asks for, and it is taken as late as the guide allows.
 
-**The harness, the simulator and Chaos give `poolkv recover --without` where it is asked for.** That is the price of [bug 15](bug-15-empty-disk-gives-up.md):
+**The harness, the simulator and Chaos give `poolkv recover --without` where it is asked for.** That is the price of [bug 15](bugs/15-empty-disk-gives-up.md):
 an empty disk used to stand in for the order. None of them gives up a sound disk. The simulator and Chaos name only disks that are gone, and the harness only
 masters whose disk it has damaged or replaced at some time in the run.
 
 ## Still an excuse
 
 The simulator judges a rotten local hit twice. For the calls that copy, whatever matches its checksum is judged as it is. For a view, which nothing
-verifies, the rot is undone first, so only a wrong value would show. That is [bug 27](bug-27-stray-writes.md), which has a test of its own.
+verifies, the rot is undone first, so only a wrong value would show. That is [bug 27](bugs/27-stray-writes.md), which has a test of its own.

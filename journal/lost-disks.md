@@ -63,7 +63,7 @@ overwritten, but never acknowledged, would be sent again to the empty shard and 
   outvoted the one master of the new, and had nothing to report. Such answers no longer choose the fleet.
   An owner that starts still counts them, and waits until they are stopped.
 
-Two cases are left. Masters that are formatted by mistake, instead of started empty, showed only as catching up until [bug 134](bug-134-founders-at-odds.md), and
+Two cases are left. Masters that are formatted by mistake, instead of started empty, showed only as catching up until [bug 134](bugs/134-founders-at-odds.md), and
 `reset` refuses; the logs name them. And an owner that had no link during `reset --without` does not follow
 a fleet that has a minority of the old masters, for the reason in [health.md](health.md).
 

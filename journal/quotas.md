@@ -25,7 +25,7 @@ that for a fault of eviction. Chains that keep to few shards would have made the
 - We took a new leader's first sum to be good. On real processes, a restart of the master and an owner cost the calm
   tenant blocks in 2 of 15 runs under load. With the plans logged, a restarted master's first said that both tenants held
   nothing, and an owner at once evicted 19 calm values. The sum was taken before the shards had applied their logs.
-- Only saved values need an order. But [a flood can fill a pool with pending copies](bug-320-late-news-of-a-flood.md).
+- Only saved values need an order. But [a flood can fill a pool with pending copies](bugs/320-late-news-of-a-flood.md).
 
 ## Figures
 

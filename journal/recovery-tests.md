@@ -40,8 +40,8 @@ None of these has a mark any more.
 | 108 | `test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too` | As it was |
 | 115 | `test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks` | The backups elect nobody. It has the same ten seconds, and now reads the values too. |
 | 126 | `test_right_disks_go_on_beside_a_backup_of_the_roots_observer`, `test_a_right_disk_with_an_uncommitted_order_follows_the_backups` | The backups elect nobody. They have the same ten seconds. |
-| 128 | `test_an_owner_that_cannot_move_its_values_ends_at_its_drain_timeout` | It demanded a loss, and [the promise was corrected](bug-128-an-owner-outstays-its-timeout.md). `test_an_owner_outstays_its_timeout_until_its_last_copies_have_moved` has its scene, and `test_an_owner_without_a_last_copy_does_not_wait_until_its_values_have_moved` the deadline. |
-| 131 | `test_an_owner_waits_for_its_name_server_instead_of_exiting` | [The promise was corrected](bug-131-exit-status-1.md). `test_a_name_server_that_is_out_of_reach_is_no_wrong_configuration` has its scene. |
+| 128 | `test_an_owner_that_cannot_move_its_values_ends_at_its_drain_timeout` | It demanded a loss, and [the promise was corrected](bugs/128-an-owner-outstays-its-timeout.md). `test_an_owner_outstays_its_timeout_until_its_last_copies_have_moved` has its scene, and `test_an_owner_without_a_last_copy_does_not_wait_until_its_values_have_moved` the deadline. |
+| 131 | `test_an_owner_waits_for_its_name_server_instead_of_exiting` | [The promise was corrected](bugs/131-exit-status-1.md). `test_a_name_server_that_is_out_of_reach_is_no_wrong_configuration` has its scene. |
 | 148 | `test_a_fleet_is_reset_under_its_owners_though_no_disk_that_is_left_has_its_id` | `test_a_fleet_is_founded_anew_under_its_owners_though_no_disk_that_is_left_has_its_id`, in the same ten seconds, and with no restart of an owner |
 
 ## Real processes: there is no reset
@@ -132,10 +132,10 @@ This file was then held against the diff, apart from the work that it describes.
 
 | Weaker | Now |
 |---|---|
-| `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` excused a moved master's owners. | That hid [bug 184](bugs-183-185-the-roll-call-waits.md). It gives no order. |
+| `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` excused a moved master's owners. | That hid [bug 184](bugs/183-185-the-roll-call-waits.md). It gives no order. |
 | The simulator's operator gave `recover` when a retired disk answered for a lost successor. | That hid bug 185. It gives none there. |
 | `sim_without_masters-witness` was dropped. 1,500 seeds did not catch it. | In `outlive_a_false_founder` a backup elects itself, and then every owner forgets. Six ranges of seeds each caught it within 54. |
-| `sim_without_suspect-disks` had only been catching [bug 167](bug-167-a-quick-founding.md). | In `excuse_the_witnesses` backups lack one shard's writes, and elect. Four of the first 34 seeds lose a save in another shard. |
+| `sim_without_suspect-disks` had only been catching [bug 167](bugs/167-a-quick-founding.md). | In `excuse_the_witnesses` backups lack one shard's writes, and elect. Four of the first 34 seeds lose a save in another shard. |
 | No cancelled read into buffers went through the pool any more. | A third case does, on encrypted links. |
 | `AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups` had lost 12 of its 24 seeds. | It has them all. |
 | Nothing tested the new switch `judge-hints`. | test_stale_hints.py fails without that safeguard, as tried by hand. A first version passed without it: the holder must also miss the delete. |
@@ -144,7 +144,7 @@ The change to test_read_times.py is as strict, and those to test_stray_writes.py
 
 ## What the new tests found
 
-- [Bug 125](bug-125-recover-waits-for-a-former-host.md) had come back.
+- [Bug 125](bugs/125-recover-waits-for-a-former-host.md) had come back.
 - A master went on naming another as its rival after that one had restarted on its right disk. The status then advised wiping a good disk, and `poolkv wait` never passed.
   A replica now forgets a rivalry with the run that it was about: `BackupsTest.AMasterIsNoRivalOnceItsGoodDiskIsBack`.
 
@@ -162,9 +162,9 @@ The machine was busy, so the times mean nothing. The dead host's own requests, a
 
 | Bug | Result |
 |---|---|
-| [163](bug-163-a-bad-copys-word.md) | The pinned value is there after the restart, and the bad copy was repaired. |
-| [164](bug-164-a-lost-block.md) | None of 2,000 interrupted streams gave another key's block. |
-| [165](bug-165-dead-holders-are-promised.md) | `match` and `restore` miss at once, and a save mends the key. An exact get still ends in `Retry`, at its timeout. |
-| [166](bug-166-a-changing-buffer.md) | 44 of 300 changing buffers are still saved torn. No copy can know that, so it was the promise that went. |
+| [163](bugs/163-a-bad-copys-word.md) | The pinned value is there after the restart, and the bad copy was repaired. |
+| [164](bugs/164-a-lost-block.md) | None of 2,000 interrupted streams gave another key's block. |
+| [165](bugs/165-dead-holders-are-promised.md) | `match` and `restore` miss at once, and a save mends the key. An exact get still ends in `Retry`, at its timeout. |
+| [166](bugs/166-a-changing-buffer.md) | 44 of 300 changing buffers are still saved torn. No copy can know that, so it was the promise that went. |
 
 `test_old_disks_open_under_running_old_owners` opens the masters' disks of 4dea12d under that commit's running owners, also after one of its resets.

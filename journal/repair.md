@@ -7,7 +7,7 @@ Each shard had four repairs under way, so a fleet of any size had 192. That was 
 Two walks of two laps each, one for pins and one for the rest, became one walk that fills a line for each purpose. A line is ordered by a table of last uses, of 256 KiB for each shard that a master leads.
 No message is new. Orders that are given together share their frames, and their `Adopt`s share entries, so it also works in format 10.
 
-A leader waits for the owner that it has drawn. To skip a busy one would send its share to full owners, and undo [bug 68](bug-68-repairs-ignore-room.md).
+A leader waits for the owner that it has drawn. To skip a busy one would send its share to full owners, and undo [bug 68](bugs/68-repairs-ignore-room.md).
 
 ## Small values
 

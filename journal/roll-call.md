@@ -11,7 +11,7 @@
 |---|---|
 | More checks on each order, and more ways to mend a fork | That was 0.1: 2,300 lines, and a master that was cut off still could not tell a forged order from a true one. |
 | Wait for every owner | At 600 hosts one is always down, so every power cut would need a person. It does not remove [the first limit](#a-backup-whose-witnesses-are-all-gone) either. |
-| Keep each owner's sightings in a file | Owners would need disks, which can be restored or lost too. The limit stays. But it gets far narrower, so [this was added later](bug-18-old-backups.md#witness-records). |
+| Keep each owner's sightings in a file | Owners would need disks, which can be restored or lost too. The limit stays. But it gets far narrower, so [this was added later](bugs/18-old-backups.md#witness-records). |
 | Wait for the owners' incarnations | A power cut restarts them all, so it would never heal (`recover.pml`, `BREAK=6`). |
 | **Wait for every voter and most owners, by name, and give orders only on a master's host** | Chosen. HDFS's safe mode is the model. |
 
@@ -83,4 +83,4 @@ That is so of a copy in the caller's buffer as much as of a view. Only memory th
 ### Weights that are changed and put back
 
 In one run an engine's weights stay as they are. In the other they are changed through a bare pointer, an earlier alias or another process, a step is computed, and they are put back before the next check.
-Every check reads the same bytes and the same counts of writes, and the store returns what it was given. See [bug 26](bug-26-direct-writes-in-vllm.md#what-no-fix-can-reach).
+Every check reads the same bytes and the same counts of writes, and the store returns what it was given. See [bug 26](bugs/26-direct-writes-in-vllm.md#what-no-fix-can-reach).

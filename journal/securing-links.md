@@ -15,7 +15,7 @@ The CPU figures are steadier than the waits.
 | verified GB per core-second | 0.49–0.51 | 0.25–0.26 |
 | `remote --only wire`: both owners' CPU for a get of 1 MiB | 1.0 ms | 2.4–2.6 ms |
 
-Encryption halves the work that a core does, so it was off unless asked for, until [K24](bug-K24-values-in-the-clear.md), and
+Encryption halves the work that a core does, so it was off unless asked for, until [K24](bugs/K24-values-in-the-clear.md), and
 [security.md](../docs/operating/security.md) says what that leaves open. Kernel TLS was not tried. Control links
 are always encrypted; their share was not measured.
 

@@ -1,6 +1,6 @@
 # Masters that stay steady under load
 
-**The problem.** Loaded masters [lost leases and moved groups](full-rate.md), lookups crowded out all saves, and a failover refused lookups. [Five fixes](bug-43-groups-go-round.md) had each made one handover rarer.
+**The problem.** Loaded masters [lost leases and moved groups](full-rate.md), lookups crowded out all saves, and a failover refused lookups. [Five fixes](bugs/43-groups-go-round.md) had each made one handover rarer.
 This time we traced the leases. Most were lost with no change of leader. Unless a section says otherwise, figures are one run on five cores of a very busy VM, so only large differences count.
 
 ## Late renewals

@@ -1,6 +1,6 @@
 # When a view is verified
 
-**The problem.** A view hands bytes over without reading them. So memory that failed gave wrong answers until the scrub came by, which can take half an hour ([bug 27](bug-27-stray-writes.md)).
+**The problem.** A view hands bytes over without reading them. So memory that failed gave wrong answers until the scrub came by, which can take half an hour ([bug 27](bugs/27-stray-writes.md)).
 But a local hit may take 20 µs, and just to load a block of 2 MiB takes eight times that.
 
 ## Options

@@ -22,8 +22,8 @@ vLLM's managers answer that question too, so we could have served any manager th
 | Save what vLLM offers to connectors, as 27b9de7 did | 0.36 does not offer the state that it keeps from a reply, so a next turn would hit less than in vLLM's own cache. |
 | **Save a page only while vLLM has it under that state's hash** | Chosen. Candidates are what vLLM offers, and what is in a request's table when it ends. |
 
-The hash is compared once the step's plan is final, because of [bug 69](bug-69-pages-that-no-step-computed.md), and the page must not be
-[another connector's](bug-20-failed-load-saved.md). A state's padding is not saved: it holds what another request left there.
+The hash is compared once the step's plan is final, because of [bug 69](bugs/69-pages-that-no-step-computed.md), and the page must not be
+[another connector's](bugs/20-failed-load-saved.md). A state's padding is not saved: it holds what another request left there.
 
 That alone shares only the ends of prompts and replies, since vLLM finds where two prompts part only if both came to one server. The lookup shows the same for
 the fleet: attention's pages go further than any state. The connector then sets vLLM's `shared_prefix_boundary`, and vLLM stops there and caches the state.
@@ -34,7 +34,7 @@ Four guards come from reading vLLM:
 - With speculation, a state within a reply is settled after sampling, which an early stage hears of later. Those are not saved.
 - vLLM caches a state beyond the prompt as it frees a request, even one that was aborted during a load that failed. So a hit ends within the prompt.
 - It does so too for a finished request whose pages another connector held through an update. Such a request gets hashes of its own.
-- In 0.32 a step from within a page to beyond it may leave an earlier state in that page. That page [loses its hash](bug-197-a-state-left-within-a-page.md).
+- In 0.32 a step from within a page to beyond it may leave an earlier state in that page. That page [loses its hash](bugs/197-a-state-left-within-a-page.md).
 
 ## Drafts and stages
 

@@ -13,7 +13,7 @@ On a busy engine a hit waited three steps, and a miss one.
 | 3 | The load runs, and is reported with that step's output. | Nothing. It is now step 2. |
 
 On a GPU the runner asks for ended loads as soon as it has launched a step, which is too early for any. `supports_transfer_polling` has it ask again when the device
-has finished. An engine in its caller's process does not poll: it [repeats a report that a failed step dropped](bug-87-interrupted-step-loses-a-load.md), and a polled report belongs to no known step.
+has finished. An engine in its caller's process does not poll: it [repeats a report that a failed step dropped](bugs/87-interrupted-step-loses-a-load.md), and a polled report belongs to no known step.
 
 Our first guess for step 1 was the connector's `on_new_request`. But vLLM calls that on the scheduler's thread, mostly just before `schedule()`, so it gains only for
 requests that queue, whose answers are the stalest. An early answer is used only if it is under a second old, and its prefix, hashes and length are still the request's.

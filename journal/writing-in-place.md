@@ -1,6 +1,6 @@
 # Writing in place
 
-**The problem.** Workers should be able to write a value without a copy. [The fix for a late DMA](bug-27-stray-writes.md#a-late-dma) took that away: a slot became fresh pages, and its commit a copy.
+**The problem.** Workers should be able to write a value without a copy. [The fix for a late DMA](bugs/27-stray-writes.md#a-late-dma) took that away: a slot became fresh pages, and its commit a copy.
 
 No process can take back pages that a device has pinned, or tell reliably whether there are any. So `in_place` is a choice, and rests on the caller's word that its devices have finished. Stores by the processor need no such word.
 

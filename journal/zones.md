@@ -50,7 +50,7 @@ No value was in one zone before any fault. What hurt was the repair, and not the
 The others get faster, since a quarter of the load goes with the zone. So does a quarter of the memory. The script still prints MISSED, for it holds a zone to the 95% of hits that one machine's failure must leave.
 
 These cases had never ended in the time that they were given: a dead host's workers took 20 s more to time out. The owners now come back at the end.
-That showed [a bug in the benchmark](bug-295-a-dead-host-counted-as-another.md).
+That showed [a bug in the benchmark](bugs/295-a-dead-host-counted-as-another.md).
 
 ## Three copies in two zones
 

@@ -54,7 +54,7 @@ struct PutOptions {
   // copies is evicted for the new one, unless it is pinned: then the put waits for its repair.
   // It spares the transfer: a `save` of 64 blocks of 1 MiB took 5 ms where they were there, and 17
   // where they were new. Off, since a put is expected to replace. Set it where a key can have only
-  // one value. See journal/bug-04-save-on-dead-holders.md.
+  // one value. See journal/bugs/04-save-on-dead-holders.md.
   bool if_absent = false;
 };
 

@@ -8,7 +8,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 // A block is known only by its place. So a stream ends for good once a block may have been lost on
-// its way to the caller, who would take the next one for it. See journal/bug-164-a-lost-block.md.
+// its way to the caller, who would take the next one for it. See journal/bugs/164-a-lost-block.md.
 class PyStream {
  public:
   PyStream(Stream stream, Timeout timeout)

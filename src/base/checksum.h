@@ -9,7 +9,7 @@ namespace poolkv {
 uint32_t crc32c(ByteSpan bytes, uint32_t so_far = 0);
 
 // Of a value. One CRC would not do: all values that end in their own have the same, whatever its
-// seed. See journal/bug-K16-values-that-share-a-checksum.md.
+// seed. See journal/bugs/K16-values-that-share-a-checksum.md.
 struct Checksum {
   uint32_t castagnoli = 0;
   HintSince<Format::k12, uint32_t> ieee;  // Zero if an older format has left it out.

@@ -29,7 +29,7 @@ struct Settings {
   // Lets seven masters or more share out the keys' memory and the log's writes; that gain was not
   // measured. Off, since three masters of seven could then take values with them. Turn it on if no
   // master can hold every shard, and the values can be computed again. See
-  // journal/bug-16-three-of-seven.md.
+  // journal/bugs/16-three-of-seven.md.
   bool accepts_loss_by_a_minority = false;
 };
 

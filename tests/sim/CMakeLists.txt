@@ -88,7 +88,7 @@ else()
                COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fresh-seeds $<TARGET_FILE:poolkv-sim>
                        --${mode} --${other} --seeds 4)
     endforeach()
-    # Too few have been tried to trust fresh seeds: see journal/bug-735-a-first-large-frame.md.
+    # Too few have been tried to trust fresh seeds: see journal/bugs/735-a-first-large-frame.md.
     add_test(NAME sim_${mode}_overload COMMAND poolkv-sim --${mode} --overload --seeds 4)
   endforeach()
 endif()

@@ -30,7 +30,7 @@ struct Options {
   bool upgrade = false;
   // Reaches false histories, which the usual faults do not; its yield was not measured. Off, since
   // it takes their place. Turn it on after a change to the witnesses. See
-  // journal/bug-18-old-backups.md.
+  // journal/bugs/18-old-backups.md.
   bool backups = false;
   // Reaches heirs and their claims, in any of the runs above. Off, since a restart then needs no
   // repair, which the usual faults are there to provoke. Turn it on after a change to an owner's

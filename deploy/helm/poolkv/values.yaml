@@ -14,7 +14,7 @@ fleet:
   # If true, shardReplicas holds however many masters there are, so seven or more share out the
   # memory and the writes; that gain was not measured. Off, since a minority of them could then take
   # values with them. Turn it on if no master can hold every shard, and the values can be computed
-  # again. See journal/bug-16-three-of-seven.md.
+  # again. See journal/bugs/16-three-of-seven.md.
   acceptLossByAMinority: false
   maxValue: 64Mi
 
@@ -42,7 +42,7 @@ masters:
     requests: {cpu: 8, memory: 4Gi}
   # If true, an upgrade may begin while a master is not ready; there is no gain to measure. Off,
   # since Kubernetes then stops a second. Turn it on for an upgrade that is the remedy. See
-  # journal/bug-434-a-rollout-takes-the-quorum.md.
+  # journal/bugs/434-a-rollout-takes-the-quorum.md.
   replaceUnready: false
   nodeSelector: {}
   tolerations: []
@@ -65,7 +65,7 @@ owners:
   lastCopySeconds: 31536000  # And how much longer, while it has some value's last copy. Then it is killed.
   # If true, Kubernetes may stop all unready owners at once; there is no gain to measure. Off, since
   # that refuses puts and evicts values. Turn it on for an upgrade that is their remedy, or if you
-  # may not make a ValidatingAdmissionPolicy. See journal/bug-129-unready-owners-go-together.md.
+  # may not make a ValidatingAdmissionPolicy. See journal/bugs/129-unready-owners-go-together.md.
   replaceUnready: false
   # A local SSD behind each pool: see docs/operating/disk.md. Off without a size.
   disk:

@@ -2,7 +2,7 @@
 
 torch counts a tensor's writes in place, for autograd. This closes the gaps in that count: writes
 through `.data`, assignments to it, tensors of inference mode, and a tensor that takes another's
-place. Memory that is not watched behaves as ever. See journal/bug-26-direct-writes-in-vllm.md.
+place. Memory that is not watched behaves as ever. See journal/bugs/26-direct-writes-in-vllm.md.
 """
 
 from __future__ import annotations

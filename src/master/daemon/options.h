@@ -16,7 +16,7 @@ struct Options {
   uint32_t spread_from = 0;
   // Keeps a rollout from taking away the quorum; there is no gain to measure. Off, since a person's
   // stop should not wait. Turn it on where a controller stops masters, as the chart does. See
-  // journal/bug-434-a-rollout-takes-the-quorum.md.
+  // journal/bugs/434-a-rollout-takes-the-quorum.md.
   bool stay_while_needed = false;
   Duration hang_timeout = 1min;
 

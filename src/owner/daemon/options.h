@@ -36,7 +36,7 @@ struct Options {
   Duration restart_at_sigterm{};
   // Lets one command restart both the keeper and the owner. Off, since it delays the drain where a
   // keeper's end is the only sign of a shutdown, as in the chart. Turn it on where a stop has a
-  // signal of its own, as in the package. See journal/bug-623-a-restart-of-both-units.md.
+  // signal of its own, as in the package. See journal/bugs/623-a-restart-of-both-units.md.
   Duration await_keeper{};
   // Keeps the kernel from gathering the pool into huge pages; no gain from that was measured. Off,
   // since small pages cost a pool of 64 GB with 24 workers 2.9 GiB more instead of 65 MiB, and the

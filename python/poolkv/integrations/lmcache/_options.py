@@ -31,7 +31,7 @@ HARMLESS = (
     "lazy_offload_threshold",
 )
 # LMCache's own switches, which are off by default. What they gain was not measured. Never turn them
-# on with poolkv, for the reasons here. See journal/bug-23-lmcache-keys.md.
+# on with poolkv, for the reasons here. See journal/bugs/23-lmcache-keys.md.
 REFUSED = {
     "eager_prefetch": "looks a request up before its adapter has been read",
     "lazy_offload": "stores chunks without a check of the weights",

@@ -32,7 +32,7 @@ class PoolKVConnector:
             raise ValueError(f"`benchmark` must be true or false, not {benchmark!r}")
         # `benchmark` lets LMCache's checker and benchmark run, which make their keys up; there is
         # no gain to measure. It is off, since such keys do not name the weights, and gave wrong
-        # tokens. Turn it on for those two tools alone. See journal/bug-23-lmcache-keys.md.
+        # tokens. Turn it on for those two tools alone. See journal/bugs/23-lmcache-keys.md.
         self._takes_any_key = benchmark
         self._has_refused = False
         self._prefix = f"lmcache/{fingerprint([KEY_EPOCH, server_facts()])}/"

@@ -1,5 +1,5 @@
 // The root commits that an upgrade is to be finished before any master raises its format, since a
-// raised disk can bring the rise back at any time. See journal/bug-416-a-refused-finish.md.
+// raised disk can bring the rise back at any time. See journal/bugs/416-a-refused-finish.md.
 //
 // That entry is in the old format, and the old programs must keep it too. So it is an order that
 // names nobody: every release does nothing but remember its nonce.

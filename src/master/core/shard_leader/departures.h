@@ -11,7 +11,7 @@ namespace poolkv::master {
 bool is_stuck(const Roster& roster, const ServingLeases& leases, Incarnation owner);
 
 // What a leader makes of the owners that have been told to stop. See
-// journal/bug-K3-drains-evict.md.
+// journal/bugs/K3-drains-evict.md.
 class Departures {
  public:
   Departures(const Roster& roster, const FleetState& fleet, const ServingLeases& leases)

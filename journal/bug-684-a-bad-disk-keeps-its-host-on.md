@@ -1,21 +1,0 @@
-# Bug 684: a host with a bad disk did not power off without masters
-
-**Still open** in the cases at the end.
-
-**Found by** a tester of the fix of [bug 624](bug-624-the-last-host-stays-on.md).
-
-**The cause.** Only the root said that another holder had closed its disk, and only a leader that a record was current.
-
-**The fix.** An owner now tells the other holders itself that it has closed its disk. Once the time for moves is over, and
-[no owner has masters](bug-706-hosts-in-turn-stall-at-the-third.md), an old record will do, if a holder on it has itself
-said that it has read that very value.
-
-That holder may have been dismissed without either's knowing. But then another has taken its place, and each such owner
-has answered, or has seen to its copies in its own stop. That leaves one that has died. So the record must have been
-current at some time since the last death that this owner has heard of.
-
-**Not chosen.** To require a grant of the latest epoch: the last masters hand their shards over as they go, which ends every epoch.
-
-**The tests.** `test_a_host_with_a_bad_disk_powers_off`, and the three `HardStops*.WithoutMasters…`, one of which catches `doubt-records-after-loss`.
-
-**The cost.** A note to each other holder. The owner still stays if a host dies unheard as the quorum goes or later, or if it restarts without masters itself.

@@ -1,13 +1,0 @@
-# Bug 763: a queued write copied without any bound
-
-**Found by** a tester of [the fix of K15](bug-K15-a-call-that-misses-its-cancellation.md), which caused it.
-
-**How it showed.** In a loop, a save of 1 GiB with a timeout of 10 ms took 340. And 64 saves of one prefix of 16 MiB, which the pool had, took 1 GiB.
-
-**The cause.** The copy came before the call's clock, and before anything asked which blocks were wanted.
-
-**The fix.** The copy counts against the timeout, and a write that is not copied in time is refused.
-
-**What stays.** The memory, so this is **open**. Only the masters know that a block is saved, and by their answer the caller may have reused it. A local hit does not say that it has all its copies. A budget would refuse bursts that 0.2 took. The copy is not undone as the reads' spare memory was: without it, a put under `as_completed` saves wrong bytes for every host, in a program that follows 0.2's manual.
-
-**The test.** `test_a_queued_save_copies_no_more_once_its_time_has_run_out`. `test_saves_of_blocks_that_are_there_take_no_memory` is expected to fail.

@@ -1,11 +1,0 @@
-# Bug 881: a read misses the cancellation of a task that got it indirectly
-
-**Found by** a tester of the fix of [802](bug-802-an-interrupt-fills-reused-buffers.md).
-
-**How it showed.** A task got reads in `dict.values()`, in a generator or as another task's result, and was cancelled. They then filled the reused buffers.
-
-**The cause.** The guess of [K15](bug-K15-a-call-that-misses-its-cancellation.md) looks for reads only in the plain containers among a new task's arguments.
-
-**Open.** By reading, the spare memory that 802's fix took out had hidden this, and 0.2 has it too. That memory stays out, since it broke programs that follow 0.2's manual. No other fix was tried for this case.
-
-**The test.** `test_a_read_leaves_reused_buffers_alone`, whose cases for it are expected to fail.
