@@ -172,13 +172,14 @@ everything: tools-test $(BUILD)/build.ninja
 python: $(VENV)/has-poolkv
 
 # The earlier releases, for the tests of upgrades.
-released: build/released/built build/released-0.2/built
+RELEASES := build/released/built build/released-0.2/built build/released-0.3/built
+released: $(RELEASES)
 
 build/released/built: COMMIT = 4dea12d168988f61c42bb30f8b4f1fca415ace3e
 build/released-0.2/built: COMMIT = 77d5f52272f6aba704783174516820e8d224a0eb
+build/released-0.3/built: COMMIT = b807402bcc05af6d066f782edcdfa4b926369ff9
 build/released/built: tests/formats/record_released.cc $(wildcard tests/formats/*.h)
-build/released/built build/released-0.2/built: scripts/build-released cmake/released.cmake \
-                                               | $(VENV)/requirements-build
+$(RELEASES): scripts/build-released cmake/released.cmake | $(VENV)/requirements-build
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-released $(COMMIT) $(VENV) $(@D)
 	@touch $@
 

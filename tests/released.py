@@ -10,6 +10,7 @@ RELEASED_PYTHON = RELEASED / "python"
 RELEASED_SOURCE = RELEASED / "source"
 RELEASED_VERSION = "0.1.0"
 RELEASE_0_2 = RELEASED.with_name("released-0.2")
+RELEASE_0_3 = RELEASED.with_name("released-0.3")
 
 
 # For a script with a `store` of 0.1, whose host has "key": waits until its owner verifies for it.

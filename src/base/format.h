@@ -13,12 +13,13 @@ namespace poolkv {
 enum class Format : uint16_t {
   k10 = 10,  // Release 0.1.
   k11 = 11,  // Release 0.2.
-  k12 = 12,  // Release 0.3. It is open to additions until that is released.
+  k12 = 12,  // Release 0.3.
+  k13 = 13,  // Release 0.4. It is open to additions until that is released.
 };
 
 // A release speaks its own format and every earlier one, so whatever users stored still opens.
 inline constexpr Format kOldestFormat = Format::k10;
-inline constexpr Format kNewestFormat = Format::k12;
+inline constexpr Format kNewestFormat = Format::k13;
 
 constexpr bool is_spoken(Format format) {
   return format >= kOldestFormat && format <= kNewestFormat;

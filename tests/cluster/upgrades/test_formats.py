@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import BIN, ROOT, output_of
-from released import RELEASE_0_2, RELEASED_BIN
+from released import RELEASE_0_2, RELEASE_0_3, RELEASED_BIN
 
 FORMATS = re.findall(r"^  k(\d+) = ", (ROOT / "src/base/format.h").read_text(), re.MULTILINE)
 # A template's parameter, what never leaves its process, and a kept pool's own layout.
@@ -35,9 +35,10 @@ def test_the_record_of_format_10_has_the_bytes_of_release_0_1() -> None:
     assert bytes_of(recorded("10")) == bytes_of(printed(RELEASED_BIN / "record-format"))
 
 
-def test_the_record_of_format_11_has_the_bytes_of_release_0_2() -> None:
-    released = printed(RELEASE_0_2 / "bin/record-format", "11")
-    assert bytes_of(recorded("11")) == bytes_of(released)
+@pytest.mark.parametrize(("number", "release"), [("11", RELEASE_0_2), ("12", RELEASE_0_3)])
+def test_a_later_formats_record_has_the_bytes_of_its_release(number: str, release: Path) -> None:
+    released = printed(release / "bin/record-format", number)
+    assert bytes_of(recorded(number)) == bytes_of(released)
 
 
 def test_every_type_that_a_program_decodes_is_recorded() -> None:
