@@ -150,7 +150,10 @@ enum class Safeguard {
   kHandBackCopies,      // or one that has yet to be read,
   kLeaveToFoundRows,    // or to be claimed.
   kShedUnwritten,       // But no repair waits for the sake of a value that is on no disk.
-  kCountMachines,       // Two copies on one machine count as one.
+  kCountMachines,       // Two copies on one machine count as one,
+  kGroupByKernel,       // and owners that share a kernel are on one machine.
+  kCountOnlyReachable,  // Copies that hardly any owner can reach are missing,
+  kSpareHalves,         // but not those that half of them can.
   // A disk that outlives its owner.
   kDoubtUnclosedDisk,      // After a roll call only an order reclaims a disk that was not closed,
   kDoubtOldDisk,           // or not by the last run.

@@ -81,6 +81,10 @@ struct OwnerIdentity {
   uint64_t nonce = 0;  // Tells this run of the process from any other: see `nonce_of`.
   HintSince<Format::k11, std::string> zone;    // See zones.h. It may be empty.
   HintSince<Format::k11, bool> is_cache_only;  // It holds no saved copies.
+  // The same for all processes of one boot. By that the root corrects a `machine` that no operator
+  // has named: see master/core/membership/machines.h.
+  HintSince<Format::k13, uint64_t> kernel;
+  HintSince<Format::k13, bool> is_machine_named;
 };
 
 // The latest incarnation of one owner. All its earlier ones are fenced.

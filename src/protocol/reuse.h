@@ -104,6 +104,8 @@ struct Fill {
   HintSince<Format::k12, uint64_t> spare_bytes;
   HintSince<Format::k12, Durability> durability;
   HintSince<Format::k12, bool> is_told_to_stop;
+  // It can exchange values with hardly any other owner: see owner/core/peers/reachability.h.
+  HintSince<Format::k13, bool> is_cut_off;
 
   bool writes_pins() const { return *durability != Durability::kNone; }
 };
