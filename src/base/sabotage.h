@@ -122,12 +122,13 @@ enum class Safeguard {
   kAbandonOverdue,     // A load that is given up no longer writes to the pool.
   kHoldBusyPages,      // Pages are not used again while the drive may touch them.
   kDropOnlyWritten,    // A saved copy leaves memory without a commit only once it is on the disk,
-  kEvictDiskByCommit,  // and the disk only while it is in memory.
+  kEvictDiskByCommit,  // and never leaves the disk without one.
   kSpareSlowDisks,     // Late writes alone hold up no load.
   kScrubDisk,          // Every copy there is checked now and then.
-  kMovePinsOnDisk,     // Small pins make way for a large one,
-  kKeepMovedRows,      // and keep their rows until the new ones are durable.
-  kKeepMovedPages,     // Its old pages stay until the clear of that row is durable.
+  kWriteTails,         // A value may lie on any free pages,
+  kTailsAwaitFormat,   // once no owner can go back to a release that would not read it.
+  kChargeUnwritten,    // A copy that is only in memory has its room there,
+  kLiftCharge,         // but a disk that has failed holds up no put.
   kWritePinsAhead,     // A pin is durable on its new holder's disk before it leaves the old one's.
   kReserveForPins,     // Nothing new takes the pool's room for pins that are only on the disk.
   kMarkLaterPins,      // A value that is pinned after it was written gets a row that says so.
@@ -180,8 +181,7 @@ enum class Safeguard {
   kEvictForCopies,     // A stop leaves every value all its copies, even in a full fleet.
   kSpareRoomFirst,     // A drain evicts only what has room nowhere.
   kEvictByQuota,       // Namespaces go in the order of their quotas,
-  kCountUndecided,     // which their undecided puts count towards,
-  kStretchByQuota,     // also where a disk must free pages in a row.
+  kCountUndecided,     // which their undecided puts count towards.
   kHearDrainsFirst,    // No drain crowds a pool by figures that are older than it.
   kCrowdOnlyToEnd,     // No drain fills pools with pins unless it can end.
   kMakeWayWhenStuck,   // Owners that cannot stop take the last copies of the oldest.
