@@ -17,9 +17,11 @@ enum class Format : uint16_t {
   k13 = 13,  // Release 0.4. It is open to additions until that is released.
 };
 
-// A release speaks its own format and every earlier one, so whatever users stored still opens.
+// A release reads its own format and every earlier one, so whatever users stored still opens.
 inline constexpr Format kOldestFormat = Format::k10;
 inline constexpr Format kNewestFormat = Format::k13;
+// A worker, a daemon or a tool that speaks only earlier ones is refused.
+inline constexpr Format kOldestPeerFormat = Format::k12;
 
 constexpr bool is_spoken(Format format) {
   return format >= kOldestFormat && format <= kNewestFormat;
@@ -31,7 +33,7 @@ inline std::string to_string(Format format) {
 
 // What one side of a handshake offers.
 struct FormatRange {
-  Format oldest = kOldestFormat;
+  Format oldest = kOldestPeerFormat;
   Format newest = kNewestFormat;
 };
 

@@ -132,7 +132,7 @@ class Campaign {
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
     const Simulation::Kind kind{.is_for_backups = options_.backups,
-                                .founded_in = options_.upgrade ? kOldestFormat : kNewestFormat,
+                                .founded_in = options_.upgrade ? kOldestPeerFormat : kNewestFormat,
                                 .keeps_pools = options_.kept_pools,
                                 .has_disks = options_.disks,
                                 .has_zones = options_.zones};

@@ -40,12 +40,6 @@ bool Dialer::ended(const std::string& address, const std::string& reason) {
   return std::exchange(target.last_reason, reason) != reason && wants(address);
 }
 
-void Dialer::try_again_at_once(const std::string& address) {
-  const Time now = Clock::now();
-  targets_.at(address).due = now;
-  timer_.ring_by(now);
-}
-
 void Dialer::dial_those_due() {
   const Time now = Clock::now();
   std::erase_if(targets_, [&](const auto& entry) {

@@ -24,7 +24,6 @@ class Dialer {
   // True if this is news, and not the same trouble as the last time.
   bool ended(const std::string& address, const std::string& reason);
   // Instead, for an attempt that was no failure.
-  void try_again_at_once(const std::string& address);
 
  private:
   struct Target {

@@ -25,7 +25,7 @@ Bytes encode_handshake(const Handshake& handshake) {
   Bytes out = encode(Preamble{.newest = handshake.formats.newest});
   encode(handshake.role, out);
   encode(handshake.name, out);
-  if (!handshake.offers_only_format_10()) {
+  if (handshake.formats.newest > Format::k10) {
     encode(handshake.formats.oldest, out);
   }
   return out;
@@ -38,6 +38,7 @@ Result<Handshake> decode_handshake(ByteSpan payload) {
   if (!decoder.read(preamble) || preamble.magic != kMagic) {
     return foreign;
   }
+  // That of format 10 names no oldest one. It is read only to say what must be upgraded.
   Handshake handshake{.formats = {preamble.newest, preamble.newest}};
   const bool is_whole = decoder.read(handshake.role) && decoder.read(handshake.name) &&
                         (preamble.newest <= Format::k10 || decoder.read(handshake.formats.oldest));

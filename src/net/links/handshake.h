@@ -1,8 +1,4 @@
 // The first frame in each direction of a link. The link uses the newest format that both offer.
-//
-// Release 0.1 greets at once, and takes only a handshake like its own, which offers format 10
-// alone. Later programs send that one only in answer to it, so two of them never settle for
-// format 10.
 #pragma once
 
 #include <poolkv/result.h>
@@ -22,11 +18,9 @@ struct Handshake {
   Role role{};
   std::string name;
   FormatRange formats;
-
-  bool offers_only_format_10() const { return formats.newest == Format::k10; }
 };
 
-// From format 11 on, this encoding never changes, so that any two programs can say how they differ.
+// This encoding never changes, so that any two programs can say how they differ.
 Bytes encode_handshake(const Handshake& handshake);
 Result<Handshake> decode_handshake(ByteSpan payload);
 

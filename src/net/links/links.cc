@@ -41,9 +41,8 @@ Links::Links(EventLoop& loop, Handshake self, Credentials credentials, LinkEvent
       dialer_(loop,
               [this](const std::string& address, Result<Fd> socket) {
                 const Peer peer{Side::kDialer, address};
-                const bool greets_first = to_hear_first_.erase(address) == 0;
                 if (socket) {
-                  add(std::move(*socket), peer, greets_first);
+                  add(std::move(*socket), peer);
                 } else {
                   report(peer, socket.error());
                 }
@@ -68,8 +67,6 @@ void Links::accept_from(Fd socket) {
 
 void Links::dial(const std::vector<std::string>& addresses) {
   dialer_.set_addresses(addresses);
-  std::erase_if(to_hear_first_,
-                [&](const std::string& address) { return !dialer_.wants(address); });
   for (const auto& [id, entry] : entries_) {
     if (entry.peer.side == Side::kDialer && !dialer_.wants(entry.peer.address)) {
       close(id);
@@ -145,17 +142,17 @@ void Links::admit(Fd socket, const Address& from) {
     report(peer, trouble("there are too many links"));
     return;
   }
-  strangers_.insert(add(std::move(socket), peer, false));
+  strangers_.insert(add(std::move(socket), peer));
 }
 
-LinkId Links::add(Fd socket, Peer peer, bool greets_first) {
+LinkId Links::add(Fd socket, const Peer& peer) {
   // One count for the whole process, since a link keeps its id when it moves.
   static std::atomic<uint64_t> links_made = 0;
   const LinkId id{++links_made};
   const auto link =
       std::make_shared<Link>(Stream(std::move(socket), peer.side, credentials_), peer.side);
-  insert(id, {link, std::move(peer), greets_first});
-  if (greets_first) {
+  insert(id, {link, peer});
+  if (peer.side == Side::kDialer) {
     link->send(encode_handshake(handshake()));
   }
   return id;
@@ -242,17 +239,11 @@ Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
   if (!theirs) {
     return theirs.error();
   }
-  Handshake ours = handshake();
+  const Handshake ours = handshake();
   const Result<Format> format = agree_on_format(ours.formats, theirs->formats);
-  const bool is_old_release =
-      format && theirs->offers_only_format_10() && !ours.offers_only_format_10();
   // One that is refused is answered too, so that it can tell why.
-  if (!entry.was_greeted) {
-    ours.formats = is_old_release ? theirs->formats : ours.formats;
+  if (entry.peer.side == Side::kListener) {
     entry.link->send(encode_handshake(ours));
-  } else if (is_old_release) {
-    to_hear_first_.insert(entry.peer.address);
-    return trouble("it takes no later greeting than its own");
   }
   const Role needed = entry.peer.side == Side::kDialer ? Role::kMaster : theirs->role;
   if (theirs->role != needed || !entry.link->peer_may_act_as(needed)) {
@@ -309,9 +300,7 @@ void Links::remove(LinkId id, const Error& reason) {
 
 void Links::report(const Peer& peer, const Error& reason) {
   if (peer.side == Side::kDialer) {
-    if (to_hear_first_.contains(peer.address)) {
-      dialer_.try_again_at_once(peer.address);
-    } else if (dialer_.ended(peer.address, reason.message)) {
+    if (dialer_.ended(peer.address, reason.message)) {
       events_.on_trouble(peer, reason.message);
     }
   } else if (const Time now = Clock::now(); now >= next_report_) {

@@ -68,14 +68,14 @@ class Links {
   // Any thread may call these. They never block, and do nothing if the link is down.
   void send(LinkId link, ByteSpan payload);  // Writes to the socket at once, if it has room.
   size_t backlog(LinkId link);               // Bytes that the socket has had no room for.
-  void require_format(Format oldest) { oldest_ = oldest; }  // Of links that are up, too.
+  // Of links that are up, too.
+  void require_format(Format oldest) { oldest_ = std::max(oldest, self_.formats.oldest); }
   void close(LinkId link);  // A dialled link comes back, under a new id.
 
  private:
   struct Entry {
     std::shared_ptr<Link> link;
     Peer peer;
-    bool was_greeted = false;  // By this side.
     bool up = false;
     Links* moving_to = nullptr;
     uint64_t ticks = 0;
@@ -85,7 +85,7 @@ class Links {
   };
 
   void admit(Fd socket, const Address& from);
-  LinkId add(Fd socket, Peer peer, bool greets_first);
+  LinkId add(Fd socket, const Peer& peer);
   void insert(LinkId id, Entry entry);
   Entry extract(LinkId id);
   void move_away(LinkId id);
@@ -113,8 +113,6 @@ class Links {
 
   std::optional<Listener> listener_;
   Directory directory_;
-  // Those at which release 0.1 has just answered. On the next attempt alone, it is to greet first.
-  std::set<std::string> to_hear_first_;
   Dialer dialer_;
   Timer ticker_;
   std::vector<LinkId> unfinished_;

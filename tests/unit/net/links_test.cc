@@ -127,11 +127,11 @@ TEST_F(LinksTest, FramesFromManyThreadsArriveWholeAndInOrder) {
 }
 
 TEST_F(LinksTest, AnOlderProgramIsServedUntilALaterFormatIsRequired) {
-  End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k10});
+  End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k12});
   const std::string address = master_.listen();
   old.links.dial({address});
   ASSERT_TRUE(eventually([&] { return old.ups == 1 && master_.ups == 1; }));
-  EXPECT_EQ(master_.peer.format, Format::k10);
+  EXPECT_EQ(master_.peer.format, Format::k12);
   owner_.links.dial({address});
   ASSERT_TRUE(eventually([&] { return owner_.ups == 1 && master_.ups == 2; }));
   EXPECT_EQ(master_.peer.format, kNewestFormat);
@@ -145,6 +145,17 @@ TEST_F(LinksTest, AnOlderProgramIsServedUntilALaterFormatIsRequired) {
   EXPECT_EQ(master_.ups, 2);
   EXPECT_EQ(master_.downs, 1);
   EXPECT_EQ(owner_.downs, 0);
+}
+
+TEST_F(LinksTest, AProgramBeforeFormat12IsRefusedWhateverTheFleetsFormat) {
+  End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k11});
+  master_.links.require_format(Format::k10);
+  old.links.dial({master_.listen()});
+
+  ASSERT_TRUE(
+      eventually([&] { return old.trouble.find("this program is too old") != std::string::npos; }));
+  EXPECT_THAT(master_.trouble, testing::HasSubstr("its program is too old"));
+  EXPECT_EQ(master_.ups, 0);
 }
 
 TEST_F(LinksTest, GarbageClosesTheLinkAndTheDialerComesBack) {
