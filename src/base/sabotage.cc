@@ -112,8 +112,6 @@ Safeguard named(std::string_view name) {
       {"quarantine-writes", Safeguard::kQuarantineWrites},
       {"withhold-leases", Safeguard::kWithholdLeases},
       {"hide-from-older", Safeguard::kHideFromOlder},
-      {"check-for-older", Safeguard::kCheckForOlder},
-      {"complete-checksums", Safeguard::kCompleteChecksums},
       {"decide-before-rising", Safeguard::kDecideBeforeRising},
       {"suspend-hits", Safeguard::kSuspendHits},
       {"refuse-removed-namespace", Safeguard::kRefuseRemovedNamespace},

@@ -201,16 +201,14 @@ enum class Safeguard {
   kJudgeHitsByEntry,        // That goes by the entry's id, since a removed name may get another.
   kRefuseRemovedNamespace,  // No value is saved under an id that its namespace has lost.
   // Clients.
-  kRecheckHits,        // A hit counts only if its entry is still valid once it has been claimed,
-  kRecheckUnleased,    // and a copy without a lease only if that is so once it has been made.
-  kVerifyReads,        // A client gives only bytes that match their checksum,
-  kCompareBothCrcs,    // in both of its halves,
-  kDistrustInPlace,    // and trusts no view of a value that was written in place.
-  kQuarantineWrites,   // A room that a device may write to outlasts its worker.
-  kWithholdLeases,     // A copy beside a full budget is leased nothing that the index shows.
-  kHideFromOlder,      // A client that verifies no view takes no hits.
-  kCheckForOlder,      // The owner verifies its reads,
-  kCompleteChecksums,  // and takes the second CRC of what it writes.
+  kRecheckHits,       // A hit counts only if its entry is still valid once it has been claimed,
+  kRecheckUnleased,   // and a copy without a lease only if that is so once it has been made.
+  kVerifyReads,       // A client gives only bytes that match their checksum,
+  kCompareBothCrcs,   // in both of its halves,
+  kDistrustInPlace,   // and trusts no view of a value that was written in place.
+  kQuarantineWrites,  // A room that a device may write to outlasts its worker.
+  kWithholdLeases,    // A copy beside a full budget is leased nothing that the index shows.
+  kHideFromOlder,     // A client of release 0.1 takes no hit before it is refused.
   // Upgrades.
   kDecideBeforeRising,  // No master raises its format before the root has committed that all will.
   // Quorum reads.

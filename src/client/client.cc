@@ -100,9 +100,6 @@ Result<> Client::clear(Timeout timeout) {
       return as_refusal(guard.error());
     }
     Channel& channel = (*guard)->channel();
-    if (channel.format() < protocol::Clear::kSince) {
-      return namespace_result(protocol::NamespaceOutcome::kNotUpgraded);
-    }
     if (std::optional<Call> call = channel.start(protocol::Clear{}, deadline)) {
       const auto done = call->wait<protocol::NamespaceDone>(deadline);
       const Result<> result =

@@ -20,7 +20,7 @@ namespace poolkv::pool {
 // safe.
 struct Annex {
   FormatRange formats;  // Of protocol/worker.h.
-  bool unused = false;  // With it, clients of 0.2 would trust even what was written in place.
+  bool unused = false;
   std::atomic<uint64_t> fences = 0;   // Of any owner, that this one has heard of.
   std::atomic<Duration> save_wait{};  // For which a save would stand in line now.
   // By the id that a worker was told: the index may still show values that a clear has ended. A
@@ -38,14 +38,12 @@ struct Annex {
     }
     std::fill(hits_suspended.begin() + 1, hits_suspended.end(), ids.any());
   }
-  // An owner of release 0.2 does not say which id an entry has.
-  bool may_be_cleared(std::optional<protocol::NamespaceId> of_entry,
-                      protocol::NamespaceId of_worker) const {
+  bool may_be_cleared(protocol::NamespaceId of_entry, protocol::NamespaceId of_worker) const {
     if (!enforced(Safeguard::kJudgeHitsByEntry)) {
       of_entry = of_worker;
     }
     return hits_suspended[raw(of_worker)] &&
-           (!of_entry || (cleared_ids.at(raw(*of_entry) / 64) >> raw(*of_entry) % 64 & 1) != 0);
+           (cleared_ids.at(raw(of_entry) / 64) >> raw(of_entry) % 64 & 1) != 0;
   }
 
   Duration save_wait_of(protocol::NamespaceId id) const {
@@ -59,8 +57,5 @@ struct Annex {
 
 inline constexpr uint64_t kAnnexBytes = 4 * kKiB;
 static_assert(sizeof(Annex) <= kAnnexBytes);
-
-// Stands in for that of an owner of release 0.1, which has none.
-inline constexpr Annex kNoAnnex{.formats = {Format::k10, Format::k10}};
 
 }  // namespace poolkv::pool

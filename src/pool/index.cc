@@ -9,7 +9,7 @@ namespace poolkv::pool {
 namespace {
 
 constexpr uint64_t kShards = uint64_t{1} << 16;  // The fleet's real number is learnt later.
-// No entry has it, yet it tells an older client that the shard is served.
+// It tells a client of release 0.1 that the shard is served, so that it asks, and is refused.
 constexpr Epoch kEpochOfNoEntry{UINT32_MAX};
 
 uint32_t head_count(uint32_t slots) {
@@ -61,8 +61,8 @@ void Index::publish(const IndexEntry& published) {
   entry.epoch = published.epoch;
   entry.castagnoli_crc = published.checksum.castagnoli;
   entry.ieee_crc = *published.checksum.ieee;
-  entry.has_space = published.space.has_value();
-  entry.space = published.space.value_or(protocol::kDefaultNamespace);
+  entry.has_space = true;
+  entry.space = published.space;
   entry.was_copied = !published.was_in_place || !enforced(Safeguard::kDistrustInPlace);
   entry.next = head.load();
   ++entry.version;
@@ -91,21 +91,15 @@ void Index::unpublish(const Digest& key) {
   }
 }
 
-void Index::set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool hides_from_older) {
+void Index::set_serving_lease(GroupId shard, Epoch epoch, Time deadline) {
   ServingLease& lease = leases_[raw(shard)];
   if (lease.epoch != epoch) {
     lease.deadline = Time();  // So that neither epoch is ever seen with the other's deadline.
     lease.epoch = epoch;
   }
-  const bool hides = epoch != Epoch{} && hides_from_older && enforced(Safeguard::kHideFromOlder);
+  const bool hides = epoch != Epoch{} && enforced(Safeguard::kHideFromOlder);
   lease.epoch_for_older = hides ? kEpochOfNoEntry : epoch;
   lease.deadline = deadline;
-}
-
-void Index::show_to_older(GroupId last_shard) {
-  for (ServingLease& lease : std::span(leases_, raw(last_shard) + 1)) {
-    lease.epoch_for_older = lease.epoch.load();
-  }
 }
 
 }  // namespace poolkv::pool

@@ -3,9 +3,6 @@
 //
 // It is a hash table of chains whose nodes are the slots' own entries, so it never fills, rehashes
 // or keeps tombstones. A reader that meets a change misses and asks the owner: it never waits.
-//
-// Clients before release 0.3 read the lease's epoch from a field of their own. Where that is one
-// that no entry has, they take no hits, and ask the owner.
 #pragma once
 
 #include <atomic>
@@ -34,8 +31,7 @@ class Index {
   // For a slot that is leased by a reply, and so may not be published.
   void set_ieee_crc(SlotId slot, uint32_t crc);
   uint32_t ieee_crc(SlotId slot) const;
-  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline, bool hides_from_older);
-  void show_to_older(GroupId last_shard);
+  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline);
 
   // Spares hits on the first `slots` their page faults.
   void populate(uint16_t shards, uint32_t slots) const;
@@ -76,14 +72,11 @@ class Index {
 // Every access here is sequentially consistent. For loads that is free on x86 and cheap on Arm, and
 // it makes spec/read_lease.pml a model of this very code.
 struct Index::ServingLease {
+  // Where a client of release 0.1 looks. It takes hits before it speaks, and so before it can be
+  // refused. This never has an entry's epoch, so it takes none.
   std::atomic<Epoch> epoch_for_older;
-  std::atomic<Epoch> epoch;  // Zero with an owner before release 0.3.
+  std::atomic<Epoch> epoch;
   std::atomic<Time> deadline;
-
-  Epoch current() const {
-    const Epoch own = epoch;
-    return own != Epoch{} ? own : epoch_for_older.load();
-  }
 };
 
 struct alignas(64) Index::Entry {
@@ -95,10 +88,10 @@ struct alignas(64) Index::Entry {
   std::atomic<Epoch> epoch;
   std::atomic<uint32_t> castagnoli_crc;
   Link next;
-  std::atomic<bool> has_space;  // Not with an owner before release 0.3.
+  std::atomic<bool> has_space;  // Always. Clients of release 0.3 read it.
   std::atomic<protocol::NamespaceId> space;
-  std::atomic<bool> was_copied;    // Likewise.
-  std::atomic<uint32_t> ieee_crc;  // Likewise.
+  std::atomic<bool> was_copied;
+  std::atomic<uint32_t> ieee_crc;
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
 };
@@ -119,7 +112,7 @@ inline std::optional<IndexRead> Index::find(const Digest& key) const {
                         {entry.offset, entry.size},
                         entry.epoch,
                         {entry.castagnoli_crc, entry.ieee_crc.load()},
-                        entry.has_space ? std::optional(entry.space.load()) : std::nullopt,
+                        entry.space,
                         !entry.was_copied},
                        version};
     }
@@ -139,9 +132,9 @@ inline bool Index::shows_as_copied(SlotId slot) const {
 
 inline Epoch Index::serving_epoch(GroupId shard) const {
   const ServingLease& lease = leases_[raw(shard)];
-  const Epoch epoch = lease.current();
+  const Epoch epoch = lease.epoch;
   const Time deadline = lease.deadline;
-  return lease.current() == epoch && Clock::now() < deadline ? epoch : Epoch{};
+  return lease.epoch == epoch && Clock::now() < deadline ? epoch : Epoch{};
 }
 
 inline void Index::prefetch_tables() const {

@@ -98,10 +98,6 @@ bool LeaseTable::turn_away() {
   return decide(Presence::kDeparted);
 }
 
-bool LeaseTable::is_present() const {
-  return header_->presence == Presence::kArrived;
-}
-
 void LeaseTable::close() {
   header_->presence = Presence::kClosed;
 }

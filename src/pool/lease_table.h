@@ -34,10 +34,11 @@ class LeaseTable {
   bool holds(SlotId slot) const;
 
   // A write lease lasts while the worker's caller has the address of a slot's room, which it may
-  // give to a device. Owners before release 0.3 take it for views.
+  // give to a device.
   void open_write(SlotId slot);
   void close_write(SlotId slot);
-  // Before it has any room. Clients of release 0.2 write in place without such a lease.
+  // Before it has any room. A kept pool may have clients of release 0.2, which write in place
+  // without such a lease.
   void promise_write_leases();
   // For a worker that has died: ends all its other leases. False if it had no write lease. One that
   // has promised none gets them on all that it had `reserved`.
@@ -50,14 +51,13 @@ class LeaseTable {
 
   ReadHistograms& read_histograms();
 
-  // How many of the worker's mailboxes the owner has memory for. Zero before release 0.3.
+  // How many of the worker's mailboxes the owner has memory for.
   std::atomic<uint16_t>& covered_mailboxes();
 
   // A worker arrives before it first uses the pool, and the owner turns away one that hung up
   // without arriving. Only one of the two succeeds.
   bool arrive();
   bool turn_away();
-  bool is_present() const;  // It has arrived, and not closed since.
   // The worker's word that it will open no more views, and fill no more slots. From then on only
   // open views hold anything, whatever the owner has claimed or reserved for it.
   void close();

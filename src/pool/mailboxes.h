@@ -33,7 +33,6 @@ class Mailboxes {
       : memory_(std::move(memory)), spin_(spin) {}
 
   void deliver(const protocol::WorkerReply& reply, Format format);
-  bool has_first_page(uint32_t mailbox) const;        // In memory. To ask does not put it there.
   void free_memory() const { memory_.free_from(0); }  // Once the worker will read no more.
 
   // The worker empties a mailbox before it sends a request that names it.

@@ -110,16 +110,7 @@ void Pool::unpublish(const Digest& key) {
 }
 
 void Pool::set_serving_lease(GroupId shard, Epoch epoch, Time deadline) {
-  const std::lock_guard lock(leases_mutex_);
-  last_shard_ = std::max(last_shard_, shard);
-  index_.set_serving_lease(shard, epoch, deadline, hides_from_older_);
-}
-
-void Pool::hide_from_older(bool hides) {
-  const std::lock_guard lock(leases_mutex_);
-  if (std::exchange(hides_from_older_, hides) && !hides) {
-    index_.show_to_older(last_shard_);
-  }
+  index_.set_serving_lease(shard, epoch, deadline);
 }
 
 void Pool::lend(WorkerId worker, SlotId slot, Checksum checksum) {
@@ -137,12 +128,6 @@ bool Pool::is_leased(SlotId slot) const {
   return std::ranges::any_of(workers_, [&](const Worker& worker) {
     return worker.leases->holds(slot) && worker.leases->is_intact();
   });
-}
-
-bool Pool::is_leased_by(WorkerId worker, SlotId slot) const {
-  const std::lock_guard lock(workers_mutex_);
-  const auto holder = std::ranges::find(workers_, worker, &Worker::id);
-  return holder != workers_.end() && holder->leases->holds(slot) && holder->leases->is_intact();
 }
 
 void Pool::collect_hits(std::vector<SlotId>& slots) {

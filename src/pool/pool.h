@@ -32,9 +32,6 @@ class Pool final : public SharedIndexWriter {
   const Fd& annex_file() const { return annex_.file; }
   Annex& annex() const { return *annex_.mapping.at<Annex>(0); }
   uint32_t slots_used() const { return slots_used_; }  // Every slot ever shown or lent is below it.
-  // From each shard's next renewal on, clients before release 0.3 take no hits. They get them back
-  // at once.
-  void hide_from_older(bool hides);
   void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
   WorkerId last_worker() const;         // The highest that has been added.
   bool remove_worker(WorkerId worker);  // Ends its leases. False if it was removed already.
@@ -51,7 +48,6 @@ class Pool final : public SharedIndexWriter {
   void show_cleared(const ClearedIds& ids) override { annex().show_cleared(ids); }
   void lend(WorkerId worker, SlotId slot, Checksum checksum) override;
   bool is_leased(SlotId slot) const override;
-  bool is_leased_by(WorkerId worker, SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;
 
  private:
@@ -69,10 +65,6 @@ class Pool final : public SharedIndexWriter {
   Index index_;
   const SharedMemory annex_;
   std::atomic<uint32_t> slots_used_ = 0;
-
-  std::mutex leases_mutex_;
-  bool hides_from_older_ = false;
-  GroupId last_shard_{};
 
   mutable std::mutex workers_mutex_;
   std::vector<Worker> workers_;

@@ -45,8 +45,8 @@ struct IndexEntry {
   Extent extent;
   Epoch epoch{};  // Workers use the entry only while this is its shard's epoch.
   Checksum checksum;
-  std::optional<protocol::NamespaceId> space;  // The id that it was saved under.
-  bool was_in_place = false;                   // So a worker's device may have its address.
+  protocol::NamespaceId space{};  // The id that it was saved under.
+  bool was_in_place = false;      // So a worker's device may have its address.
 };
 
 using ClearedIds = std::bitset<protocol::kMaxNamespaces>;
@@ -72,7 +72,6 @@ class SharedIndexWriter {
   // Takes a read lease in a worker's name. The worker releases it like any other.
   virtual void lend(WorkerId worker, SlotId slot, Checksum checksum) = 0;
   virtual bool is_leased(SlotId slot) const = 0;
-  virtual bool is_leased_by(WorkerId worker, SlotId slot) const = 0;
 
   // Appends the slots that had local hits since the last call. A hint: workers write these.
   virtual void collect_hits(std::vector<SlotId>& slots) = 0;

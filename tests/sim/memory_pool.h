@@ -72,9 +72,6 @@ class MemoryPool : public pool::SharedIndexWriter {
     const auto lease = kept_->leases.lower_bound({slot, WorkerId{}});
     return lease != kept_->leases.end() && lease->first == slot;
   }
-  bool is_leased_by(WorkerId worker, SlotId slot) const override {
-    return kept_->leases.contains({slot, worker});
-  }
   void collect_hits(std::vector<SlotId>& slots) override {
     slots.insert(slots.end(), hits_.begin(), hits_.end());
     hits_.clear();

@@ -68,11 +68,7 @@ void Worker::make_random_call() {
   } else if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);
     const bool if_absent = world_.chance(0.3);
-    if (if_absent && !pin && world_.chance(0.2)) {
-      save_in_format_10(draw_batch(keys, 0.1), timeout);
-    } else {
-      put(draw_batch(keys, 0.1), pin, if_absent, timeout);
-    }
+    put(draw_batch(keys, 0.1), pin, if_absent, timeout);
   } else if (kind > 0.94) {
     erase(draw_batch(keys, 0.1), timeout);
   } else {
@@ -281,27 +277,6 @@ void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Ex
                    --views_;
                  }
                });
-}
-
-// What a probe reports as present is acknowledged without a write.
-void Worker::save_in_format_10(const std::vector<Digest>& keys, Duration timeout) {
-  show_good_copies(keys);
-  const protocol::Read request{
-      .deadline = owner_.clock() + timeout / 4, .mode = ReadMode::kProbeCopies, .keys = keys};
-  call(request, [=, this, floors = floors_of(keys),
-                 began = world_.now()](const WorkerReply& reply) {
-    std::vector<Digest> rest;
-    for (size_t index = 0; index < keys.size(); ++index) {
-      if (std::get<protocol::ReadDone>(reply).results.at(index).status == ReadStatus::kPresent) {
-        cluster_.oracle.saw_value_left(keys[index], floors[index], began, /*pin=*/false);
-      } else {
-        rest.push_back(keys[index]);
-      }
-    }
-    if (!rest.empty()) {
-      put(rest, /*pin=*/false, /*if_absent=*/true, timeout * 3 / 4);
-    }
-  });
 }
 
 void Worker::show_good_copies(const std::vector<Digest>& keys) {

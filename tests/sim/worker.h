@@ -69,7 +69,6 @@ class Worker {
                                const Reading& reading);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
                  uint32_t expected);
-  void save_in_format_10(const std::vector<Digest>& keys, Duration timeout);
   void reserve_and_fill(const std::vector<Digest>& keys, bool pin, bool if_absent,
                         Duration timeout);
   void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts,

@@ -79,10 +79,7 @@ Channel::Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
 // Nothing announces that the owner has covered more, so one of the waiting threads looks.
 bool Channel::await_mailbox(std::unique_lock<std::mutex>& lock, Duration longest) {
   static constexpr Duration kInterval = 1ms;
-  const auto can_go_on = [&] {
-    const uint32_t covered = covered_;
-    return closed_ || mailboxes_in_use_ < (covered == 0 ? pool::kMailboxes : covered);
-  };
+  const auto can_go_on = [&] { return closed_ || mailboxes_in_use_ < covered_; };
   if (can_go_on()) {
     return true;
   }

@@ -140,14 +140,14 @@ Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_by
       mappings.push_back(*std::move(mapping));
     }
   }
+  if (mappings.size() == annex) {  // It would have come with the last segment.
+    return Error{ErrorCode::kSystem, "the owner is older than release 0.3; upgrade it"};
+  }
   return mappings;
 }
 
 // Takes it out of `mappings`.
-std::shared_ptr<const pool::Annex> take_annex(std::vector<Mapping>& mappings, uint64_t pool_bytes) {
-  if (mappings.size() == place_of_annex(pool_bytes)) {
-    return {std::shared_ptr<void>(), &pool::kNoAnnex};
-  }
+std::shared_ptr<const pool::Annex> take_annex(std::vector<Mapping>& mappings) {
   const auto mapping = std::make_shared<Mapping>(std::move(mappings.back()));
   mappings.pop_back();
   return {mapping, mapping->at<pool::Annex>(0)};
@@ -157,13 +157,14 @@ Result<> agree_on_format(Handover& handover) {
   const FormatRange theirs = handover.annex->formats;
   const std::optional<Format> format = common_format({}, theirs);
   if (!format) {
-    return Error{ErrorCode::kSystem,
-                 "the owner speaks formats " + to_string(theirs.oldest) + " to " +
-                     to_string(theirs.newest) + ", and this client " + to_string(kOldestFormat) +
-                     " to " + to_string(kNewestFormat) + "; upgrade the older of the two"};
+    return Error{ErrorCode::kSystem, "the owner speaks formats " + to_string(theirs.oldest) +
+                                         " to " + to_string(theirs.newest) + ", and this client " +
+                                         to_string(kOldestPeerFormat) + " to " +
+                                         to_string(kNewestFormat) +
+                                         "; upgrade the older of the two"};
   }
   handover.format = *format;
-  if (*format != Format::k10 && !pool::send_message(handover.socket, encode(mark_of(*format)))) {
+  if (!pool::send_message(handover.socket, encode(mark_of(*format)))) {
     return Error{ErrorCode::kRetry, "the owner hung up before it let this worker in"};
   }
   return {};
@@ -171,7 +172,7 @@ Result<> agree_on_format(Handover& handover) {
 
 Handover assemble(Fd socket, const pool::Handshake& handshake, std::vector<Mapping> mappings) {
   const uint32_t slots = pool::slot_limit(handshake.pool_bytes);
-  auto annex = take_annex(mappings, handshake.pool_bytes);
+  auto annex = take_annex(mappings);
   Handover handover{std::move(socket),
                     handshake.pool_bytes,
                     handshake.settings,

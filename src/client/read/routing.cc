@@ -11,16 +11,6 @@ namespace {
 
 using namespace client;
 
-Result<AttachmentGuard> acquire_for_routing(Connection& connection, Deadline& deadline) {
-  Result<AttachmentGuard> owner = connection.acquire(deadline);
-  if (owner && (*owner)->channel().format() < protocol::Prefetch::kSince) {
-    return Error{ErrorCode::kRetry,
-                 "this host's owner is of release 0.1, and can neither locate nor prefetch; try "
-                 "again once it is upgraded"};
-  }
-  return owner;
-}
-
 std::vector<Digest> digests_of(const Attachment& owner, Keys keys) {
   std::vector<Digest> digests;
   digests.reserve(keys.size());
@@ -77,7 +67,7 @@ Result<BlockCounts> Client::locate(Keys keys, Timeout timeout) {
   BlockCounts counts;
   Result<protocol::ReadStatus> end = protocol::ReadStatus::kNextRound;
   while (end && *end == protocol::ReadStatus::kNextRound) {
-    const Result<AttachmentGuard> owner = acquire_for_routing(*connection_, deadline);
+    const Result<AttachmentGuard> owner = connection_->acquire(deadline);
     end = owner ? locate_some(**owner, keys, deadline, counts) : owner.error();
   }
   if (!end && counts.empty()) {
@@ -93,7 +83,7 @@ Result<> Client::prefetch(Keys keys, Timeout timeout) {
   Deadline deadline(timeout);
   const Time wanted_until = deadline.at();
   for (size_t sent = 0; sent < keys.size();) {
-    const Result<AttachmentGuard> guard = acquire_for_routing(*connection_, deadline);
+    const Result<AttachmentGuard> guard = connection_->acquire(deadline);
     if (!guard) {
       return guard.error();
     }

@@ -18,16 +18,6 @@ struct Context : LocalState, Environment {
   DirectCounts direct_counts;
   NamespaceTable namespaces;
   NamespaceReads namespace_reads;
-  absl::btree_map<WorkerId, Format> worker_formats;
-
-  Format format_of(WorkerId worker) const {
-    const auto found = worker_formats.find(worker);
-    return found != worker_formats.end() ? found->second : kNewestFormat;
-  }
-  // Whether new values have a second CRC that this worker knows nothing of.
-  bool lacks_second_crc(WorkerId worker) const {
-    return format >= Format::k12 && format_of(worker) < Format::k12;
-  }
 };
 
 }  // namespace poolkv::owner

@@ -25,6 +25,11 @@ constexpr size_t kBytesPerTurn = 64 * kKiB;
 constexpr uint32_t kMailboxesAhead = 16;
 // Whoever needs a removed worker's share of the memory waits until so long after its removal.
 constexpr Duration kUsualFreeing = 100ms;
+// A client shows its age only once it is attached, when no message can reach its caller any more.
+// So its process is told when it connects again. Not for long, since pids are reused.
+constexpr Duration kRefusalLasts = 3s;
+constexpr const char* kClientIsTooOld =
+    "its poolkv client is older than release 0.3; upgrade that, and restart the worker";
 
 class SocketGateway final : public Gateway {
  public:
@@ -47,10 +52,10 @@ class SocketGateway final : public Gateway {
   Result<> attach(Fd& socket);
   bool cover(uint32_t mailbox, Worker& worker);
   void cover_ahead(uint32_t mailbox, Worker& worker);
-  bool admit_uncovered(const protocol::WorkerRequest& request, uint32_t mailbox, Worker& worker);
   void on_readable(Worker& worker);
   void take_next_turn();
   void read_request(Worker& worker);
+  void take_format(ByteSpan message, Worker& worker);
   void close_socket(Worker& worker);
   void hang_up(Worker& worker);
   void disown(Worker& worker);
@@ -59,7 +64,6 @@ class SocketGateway final : public Gateway {
   void stop_watching(Worker& worker);
   void remove(Worker& worker);
   void remove_those_departed();
-  void decide_on_older_hits();
   void survey();
 
   const GatewayOptions options_;
@@ -75,7 +79,8 @@ class SocketGateway final : public Gateway {
   std::optional<net::Timer> surveys_;
   Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
   size_t bytes_in_turn_ = 0;
-  std::deque<WorkerId> line_;  // Their sockets are not watched while they wait for a turn.
+  std::deque<WorkerId> line_;      // Their sockets are not watched while they wait for a turn.
+  std::map<pid_t, Time> too_old_;  // Until when each is refused.
 
   // Only the loop's thread changes these, so it alone may read them without the lock.
   mutable std::mutex mutex_;
@@ -153,6 +158,9 @@ Result<> SocketGateway::attach(Fd& socket) {
   if (!peer) {
     return peer.error();
   }
+  if (too_old_.contains(peer->pid)) {
+    return Error{ErrorCode::kRefused, kClientIsTooOld};
+  }
   if (is_full()) {
     remove_those_departed();
   }
@@ -217,7 +225,7 @@ bool SocketGateway::cover(uint32_t mailbox, Worker& worker) {
   return memory_->cover(mailbox, worker.mailboxes_charged);
 }
 
-// A client names no mailbox that it has not seen covered, unless it is of a release before 0.3.
+// A client names no mailbox that it has not seen covered.
 void SocketGateway::cover_ahead(uint32_t mailbox, Worker& worker) {
   const uint32_t last = std::min(mailbox + kMailboxesAhead, pool::kMailboxes - 1);
   if (last >= worker.mailboxes_charged && memory_->cover(last, worker.mailboxes_charged)) {
@@ -225,25 +233,16 @@ void SocketGateway::cover_ahead(uint32_t mailbox, Worker& worker) {
   }
 }
 
-// An older client has written to the mailbox's first page, so a reply there takes no more memory. A
-// call whose reply could be longer fails alone, and has no effect.
-bool SocketGateway::admit_uncovered(const protocol::WorkerRequest& request, uint32_t mailbox,
-                                    Worker& worker) {
-  if (!worker.mailboxes.has_first_page(mailbox)) {
-    spdlog::warn(
-        "hung up on the worker with pid {}: the workers have more calls in flight than the owner "
-        "has memory for; give them fewer threads",
-        worker.peer.pid);
-    hang_up(worker);
-    return false;
+void SocketGateway::take_format(ByteSpan message, Worker& worker) {
+  if (const std::optional<Format> named = format_named_by(message)) {
+    worker.format = *named;
+    return;
   }
-  if (!is_answered_in_a_page(request)) {
-    --worker.requests_in_flight;
-    worker.mailboxes.hang_up(mailbox);
-    return false;
+  spdlog::warn("refused the worker with pid {}: {}", worker.peer.pid, kClientIsTooOld);
+  if (worker.peer.pid > 0) {  // It has none here if it is in another namespace.
+    too_old_[worker.peer.pid] = Clock::now() + kRefusalLasts;
   }
-  worker.has_uncovered_mailboxes = true;
-  return true;
+  hang_up(worker);
 }
 
 // One request for each turn of the loop, so that no worker can starve the others.
@@ -256,14 +255,9 @@ void SocketGateway::read_request(Worker& worker) {
     return;
   }
   bytes_in_turn_ += message->size();
-  if (!std::exchange(worker.has_spoken, true)) {
-    const std::optional<Format> named = format_named_by(*message);
-    worker.format = named.value_or(Format::k10);
-    events_->on_worker_format(worker.id, worker.format);
-    decide_on_older_hits();
-    if (named) {
-      return;
-    }
+  if (worker.format == Format{}) {
+    take_format(*message, worker);
+    return;
   }
   const std::optional<protocol::WorkerRequest> request = parse_request(*message, worker.format);
   const std::optional<uint32_t> mailbox = request ? mailbox_for(*request) : std::nullopt;
@@ -272,13 +266,14 @@ void SocketGateway::read_request(Worker& worker) {
     hang_up(worker);
     return;
   }
-  if (mailbox && cover(*mailbox, worker)) {
-    cover_ahead(*mailbox, worker);
-  } else if (mailbox && !admit_uncovered(*request, *mailbox, worker)) {
+  if (mailbox && !cover(*mailbox, worker)) {
+    spdlog::warn("hung up on the worker with pid {}, which has more calls in flight than it may",
+                 worker.peer.pid);
+    hang_up(worker);
     return;
   }
-  if (worker.format == Format::k10 && std::holds_alternative<protocol::Reserve>(*request)) {
-    worker.leases->promise_write_leases();  // Release 0.1 writes nothing in place.
+  if (mailbox) {
+    cover_ahead(*mailbox, worker);
   }
   events_->on_request(worker.id, *request);
 }
@@ -355,17 +350,6 @@ void SocketGateway::remove_those_departed() {
   reaper_.collect(*memory_, kUsualFreeing);
 }
 
-// Clients of release 0.2 read the same fields as those of 0.1, and rely on their hits.
-void SocketGateway::decide_on_older_hits() {
-  const auto has = [&](auto is_it) {
-    return std::ranges::any_of(workers_, [&](const auto& entry) { return is_it(*entry.second); });
-  };
-  const auto is_of_0_2 = [](const Worker& worker) {
-    return worker.socket && worker.format == Format::k11;
-  };
-  pool_->hide_from_older(has(takes_unverified_views) && !has(is_of_0_2));
-}
-
 void SocketGateway::survey() {
   if (listener_->is_in_place()) {
     is_reachable_ = true;
@@ -395,7 +379,7 @@ void SocketGateway::survey() {
       facts.oldest_lease_seconds = seconds;
     }
   }
-  decide_on_older_hits();
+  std::erase_if(too_old_, [&](const auto& refused) { return refused.second <= now; });
   const std::lock_guard lock(mutex_);
   facts_ = facts;
 }
@@ -409,12 +393,7 @@ void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
   const std::shared_ptr<Worker> worker = found->second;
   lock.unlock();  // The worker that is woken may take this thread's core.
   worker->requests_in_flight -= std::holds_alternative<protocol::Arrived>(reply) ? 0 : 1;
-  const auto mailbox = [](const auto& any) { return pool::mailbox_of(any.id); };
-  // No client frees that page again.
-  if (!worker->has_uncovered_mailboxes ||
-      worker->mailboxes.has_first_page(std::visit(mailbox, reply))) {
-    worker->mailboxes.deliver(reply, worker->format);
-  }
+  worker->mailboxes.deliver(reply, worker->format);
 }
 
 bool SocketGateway::lend(WorkerId id, const protocol::Lent& lent, std::span<const int> sockets) {

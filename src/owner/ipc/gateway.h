@@ -35,7 +35,6 @@ class GatewayEvents {
  public:
   virtual ~GatewayEvents() = default;
 
-  virtual void on_worker_format(WorkerId /*worker*/, Format /*format*/) {}  // Before any request.
   virtual void on_request(WorkerId worker, const protocol::WorkerRequest& request) = 0;
   virtual std::vector<SlotId> slots_reserved_by(WorkerId worker) = 0;
   // Once. It will ask nothing more, and can touch the pool only where its lease table says.

@@ -1,7 +1,5 @@
 #include "owner/ipc/worker.h"
 
-#include <poll.h>
-
 #include "base/format_mark.h"
 #include "pool/handover.h"
 
@@ -79,25 +77,9 @@ std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request) {
   return std::visit(mailbox, request);
 }
 
-bool is_answered_in_a_page(const protocol::WorkerRequest& request) {
-  constexpr size_t kMostResults = protocol::kMaxBatchKeys / 8;  // All of them take six pages.
-  // The outcome of a write takes one byte.
-  return std::holds_alternative<protocol::Commit>(request) ||
-         std::holds_alternative<protocol::Erase>(request) ||
-         (batch_size(request) <= kMostResults &&
-          !std::holds_alternative<protocol::LocatePrefix>(request));
-}
-
 std::optional<Format> format_named_by(ByteSpan message) {
   const auto [format, rest] = split_mark(message);
-  return rest.empty() && is_spoken(format) ? std::optional(format) : std::nullopt;
-}
-
-// Any later one names its format before it arrives.
-bool takes_unverified_views(const Worker& worker) {
-  pollfd unread{worker.socket.get(), POLLIN, 0};
-  return worker.socket && worker.format == Format::k10 && worker.leases->is_present() &&
-         (worker.has_spoken || poll(&unread, 1, 0) == 0);
+  return rest.empty() && common_format({}, {format, format}) ? std::optional(format) : std::nullopt;
 }
 
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format) {

@@ -23,12 +23,10 @@ struct Worker {
   pool::Mailboxes mailboxes;
   Fd socket;
   std::atomic<uint32_t> requests_in_flight = 0;
-  std::atomic<Format> format = Format::k10;
-  bool has_spoken = false;
+  std::atomic<Format> format{};  // None until its first message has named it.
   LeaseWatch watch;
   Quarantine quarantine;
   uint32_t mailboxes_charged = pool::kFirstMailboxes;
-  std::atomic<bool> has_uncovered_mailboxes = false;
   bool is_gone = false;  // The core has been told.
 };
 
@@ -41,14 +39,8 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
 // The mailbox that the answer goes to, if the request has one.
 std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request);
 
-// Whether the answer surely fits the first page of its mailbox.
-bool is_answered_in_a_page(const protocol::WorkerRequest& request);
-
-// For a worker's first message. That of a client of release 0.1 is a request.
+// For a worker's first message. Empty unless it names a format that workers may speak.
 std::optional<Format> format_named_by(ByteSpan message);
-
-// Whether it is known to be a client of release 0.1, and may still take hits.
-bool takes_unverified_views(const Worker& worker);
 
 // Empty if the message is not one that the client would ever send.
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format);

@@ -172,7 +172,7 @@ TEST_F(WithCluster, NonsenseRequestsDoNoHarm) {
   for (int connection = 0; connection < 10; ++connection) {
     RawWorker worker(cluster_.owners[0].socket);
     for (int request = 0; request < 3000; ++request) {
-      worker.send(encode(nonsense(random), Format::k10));
+      worker.send(encode(nonsense(random), kNewestFormat));
     }
   }
   expect_service();
@@ -189,7 +189,7 @@ TEST_F(WithCluster, GarbageInAWorkersOwnMemoryDoesNoHarm) {
     const Bytes garbage = pattern(std::min<size_t>(status.st_size, kMiB), 1);
     ASSERT_EQ(pwrite(file->get(), garbage.data(), garbage.size(), 0), garbage.size());
   }
-  worker.send(encode(WorkerRequest(Locate{.deadline = Time::max()}), Format::k10));
+  worker.send(encode(WorkerRequest(Locate{.deadline = Time::max()}), kNewestFormat));
   expect_service();
   EXPECT_TRUE(eventually([&] { return worker.was_hung_up_on(); }));
 }

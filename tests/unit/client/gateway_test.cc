@@ -106,7 +106,7 @@ class Hostile : public WithOwner {
 TEST_F(Hostile, BadMessagesCloseTheSocket) {
   const Read long_read{.keys = std::vector<Digest>(kMaxBatchKeys + 1)};
   for (const Bytes& message : {pattern(100, 1), Bytes(100 * kKiB), Bytes(),
-                               encode(WorkerRequest(long_read), Format::k10)}) {
+                               encode(WorkerRequest(long_read), kNewestFormat)}) {
     RawWorker worker(socket_);
     worker.send(message);
     EXPECT_TRUE(eventually([&] { return worker.was_hung_up_on(); }));
@@ -118,7 +118,7 @@ TEST_F(Hostile, RequestsInFlightAreBounded) {
   owner_->stall();
   RawWorker worker(socket_);
   for (uint32_t i = 0; i < 2 * pool::kMailboxes; ++i) {
-    worker.send(encode(WorkerRequest(Locate{}), Format::k10));
+    worker.send(encode(WorkerRequest(Locate{}), kNewestFormat));
   }
   EXPECT_TRUE(worker.was_hung_up_on());
   EXPECT_EQ(owner_->requests(), pool::kMailboxes);

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
+#include "base/format_mark.h"
 #include "pool/handover.h"
 #include "unit/client/harness.h"
 
@@ -17,6 +18,7 @@ class RawWorker {
     Bytes buffer(pool::kMaxMessageBytes);
     POOLKV_CHECK(await(POLLIN) && pool::receive_message(socket_, buffer));
     POOLKV_CHECK(await(POLLIN) && pool::receive_files(socket_, files_));
+    send(encode(mark_of(kNewestFormat)));
   }
 
   const Fd& lease_table() const { return files_[1]; }

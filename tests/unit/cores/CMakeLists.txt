@@ -3,7 +3,7 @@ target_include_directories(poolkv_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
-                               handover_test.cc shutdown_test.cc departures_test.cc older_clients_test.cc
+                               handover_test.cc shutdown_test.cc departures_test.cc borrowed_budgets_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
@@ -48,8 +48,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards expect-stopped-back crowd-only-to-end make-way-when-stuck repair-in-turns)
   list(APPEND tests DeparturesTest.AStopWhose* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
                     RepairsTest.ASourceSends*)
-  list(APPEND safeguards complete-checksums check-for-older withhold-leases)
-  list(APPEND tests OlderClients.TheirValues* OlderClients.AreLeased* BorrowedBudgets.*)
+  list(APPEND safeguards withhold-leases)
+  list(APPEND tests BorrowedBudgets.*)
   list(APPEND safeguards evict-for-copies)
   list(APPEND tests DeparturesTest.AStopLeaves*)
   list(APPEND safeguards store-with-lease)

@@ -140,7 +140,6 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_slot(slot);
     return leases.contains(slot);
   }
-  bool is_leased_by(WorkerId /*worker*/, SlotId slot) const override { return is_leased(slot); }
   void collect_hits(std::vector<SlotId>& slots) override {
     slots.insert(slots.end(), hits.begin(), hits.end());
     hits.clear();

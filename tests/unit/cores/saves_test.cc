@@ -29,12 +29,6 @@ class Saves : public testing::Test {
     rig.pass(1s);
   }
 
-  ReadStatus probe() {
-    rig.request(protocol::Read{{}, rig.now() + 5s, protocol::ReadMode::kProbeCopies, 0, {kKey}});
-    rig.pass(1ms);
-    return std::get<protocol::ReadDone>(rig.reply().value()).results.at(0).status;
-  }
-
   void start_save(const std::vector<Digest>& keys, Duration time_to_search = 1s) {
     rig.request(
         protocol::Reserve{.deadline = rig.now() + 5s,
@@ -161,16 +155,6 @@ TEST_F(Saves, ARunIsCommittedTogetherUnlessABlockIsSlow) {
   EXPECT_EQ(rig.owner(0).report(rig.now()).saved_puts, saved);
   rig.pass(100ms);
   EXPECT_EQ(rig.owner(0).report(rig.now()).saved_puts, saved + 1);
-}
-
-TEST_F(Saves, AProbeOfFormat10ReadsBothCopies) {
-  for (const size_t host : {0, 1}) {
-    EXPECT_EQ(probe(), ReadStatus::kPresent);
-    rig.fail_checks(host, 1);
-    EXPECT_EQ(probe(), ReadStatus::kUnsettled);
-    EXPECT_EQ(damaged_copies(host), 1);
-    rig.pass(5s);
-  }
 }
 
 TEST_F(Saves, OneThatLeavesAValuePinsItAndKeepsNoBytesOfItsOwn) {

@@ -36,7 +36,8 @@ class PoolTest : public testing::Test {
   }
 
   std::optional<IndexEntry> claim(const Digest& key = kKey) {
-    return claim_published(index_, leases_, key, kShard, kNoAnnex, protocol::kDefaultNamespace);
+    return claim_published(index_, leases_, key, kShard, pool_->annex(),
+                           protocol::kDefaultNamespace);
   }
 
   std::unique_ptr<Pool> pool_ = *Pool::create(kPoolBytes);
@@ -124,20 +125,18 @@ TEST_F(PoolTest, OnlyACopiedValueShowsAsOne) {
   }
 }
 
-TEST_F(PoolTest, AnOlderClientAloneCanBeKeptFromHits) {
+TEST_F(PoolTest, AnOlderClientAloneIsKeptFromHits) {
   // Where releases 0.1 and 0.2 look.
   const Mapping index =
       *Mapping::of(pool_->index_file(), Index::bytes_for(kSlots), Access::kReadOnly);
   const auto& of_lease = *index.at<std::atomic<Epoch>>(uint64_t{raw(kShard)} * 16);
   const auto& of_entry = *index.at<std::atomic<Epoch>>(kMiB + uint64_t{raw(kSlot)} * 64 + 36);
   pool_->publish({.key = kKey, .slot = kSlot, .epoch = Epoch{1}});
-  for (const bool hides : {true, false}) {
-    pool_->hide_from_older(hides);
-    pool_->set_serving_lease(kShard, Epoch{1}, Time::max());
-    EXPECT_NE(of_lease.load(), Epoch{});
-    EXPECT_EQ(of_entry.load() == of_lease.load(), !hides);
-    EXPECT_TRUE(claim());
-  }
+  pool_->set_serving_lease(kShard, Epoch{1}, Time::max());
+  EXPECT_NE(of_lease.load(), Epoch{});
+  EXPECT_EQ(of_entry.load(), Epoch{1});
+  EXPECT_NE(of_lease.load(), of_entry.load());
+  EXPECT_TRUE(claim());
 }
 
 TEST_F(PoolTest, ALeaseOutlastsItsEntry) {

@@ -31,7 +31,6 @@ struct Copy {
   bool whole = false;            // The bytes are in place, and must never change.
   Integrity integrity = Integrity::kTrusted;
   bool was_filled_in_place = false;
-  bool awaits_second_crc = false;  // Its writer took none, so its first check gives it one.
 
   Epoch grant{};  // May be served while this is its shard's epoch.
   // Empty until a record has told it. The value ends with its generation.

@@ -74,17 +74,6 @@ void Scrubber::verify(WriteId value, Time expires, std::function<void()> done) {
   }
 }
 
-void Scrubber::verify_held(const Copy& copy, Time expires, const std::function<void()>& done) {
-  verify(copy.value.id, expires, [this, slot = copy.slot, value = copy.value.id, done] {
-    const Hold held = copies_.at(slot);
-    if (held && held->value.id == value && held->whole && held->ended) {
-      recheck(held, done);
-    } else {
-      done();
-    }
-  });
-}
-
 void Scrubber::poll() {
   if (!batch_.items.empty()) {
     return;
@@ -160,14 +149,10 @@ void Scrubber::on_checked(const std::vector<Checksum>& found) {
   const Batch batch = std::exchange(batch_, {});
   for (size_t index = 0; index < batch.items.size(); ++index) {
     const Item& item = batch.items[index];
-    if (found.at(index).matches(batch.expected[index])) {
-      if (item.copy && std::exchange(item.copy->awaits_second_crc, false)) {
-        item.copy->value.checksum = found[index];
-        copies_.refresh(*item.copy);
-      }
-    } else if (item.copy) {
+    const bool is_good = found.at(index).matches(batch.expected[index]);
+    if (!is_good && item.copy) {
       condemn(*item.copy);
-    } else {
+    } else if (!is_good) {
       suspect(item.value);
     }
     context_.counters.scrubbed_bytes += batch.is_for_saves ? 0 : batch.extents[index].size;

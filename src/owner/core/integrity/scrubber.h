@@ -35,8 +35,6 @@ class Scrubber {
   // The same for a worker's call, which waits behind every other check, and holds nothing in place
   // meanwhile. `done` is dropped if the check has not begun by `expires`.
   void verify(WriteId value, Time expires, std::function<void()> done);
-  // The same for a copy that is read even if it ends meanwhile, since the caller holds it.
-  void verify_held(const Copy& copy, Time expires, const std::function<void()>& done);
 
   void poll();
   void on_checked(const std::vector<Checksum>& found);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "owner/core/integrity/revalidator.h"
-#include "owner/core/integrity/scrubber.h"
 #include "owner/core/metadata/shard_writes.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/write/pin_claims.h"
@@ -16,7 +15,7 @@ class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, ExistingValues& existing,
        Reservations& reservations, SaveCredits& credits, PinClaims& pins, ShardWrites& writes,
-       Revalidator& revalidator, Scrubber& scrubber)
+       Revalidator& revalidator)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -26,8 +25,7 @@ class Puts {
         credits_(credits),
         pins_(pins),
         writes_(writes),
-        revalidator_(revalidator),
-        scrubber_(scrubber) {}
+        revalidator_(revalidator) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -89,7 +87,6 @@ class Puts {
   };
 
   Put& add(Put fresh);
-  void complete_checksum(Put& put);
   void begin(Put& put);
   // Null unless the put still waits for that owner.
   Target* awaited(WriteId id, Incarnation owner);
@@ -140,7 +137,6 @@ class Puts {
   PinClaims& pins_;
   ShardWrites& writes_;
   Revalidator& revalidator_;
-  Scrubber& scrubber_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };
