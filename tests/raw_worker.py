@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from harness import PATIENCE
 
+FORMAT = 12
 MAILBOXES = 4096
 MOST_KEYS = 1024
 
@@ -25,6 +26,7 @@ class RawWorker:
             raise ConnectionRefusedError(handshake[8 : 8 + length].decode())
         self.files = socket.recv_fds(self.socket, 1, 128)[1]
         self.index, self.leases, self.mailboxes = self.files[:3]
+        self.socket.send(struct.pack("<Q", 0xFFFF_FFFF_0000_FFFF | FORMAT << 16))
 
     def close(self) -> None:
         self.socket.close()
@@ -37,10 +39,12 @@ class RawWorker:
 
     def read(self, request: int, digests: Sequence[tuple[int, int]]) -> None:
         keys = b"".join(struct.pack("<QQ", high, low) for high, low in digests)
-        self._send(0, request, struct.pack("<BQI", 0, 1 << 40, len(digests)) + keys + b"\1\0")
+        self._send(0, request, struct.pack("<BQI", 0, 1 << 40, len(digests)) + keys + b"\1\0\0\0")
 
     def reserve(self, request: int, sizes: Sequence[int]) -> None:
-        self._send(1, request, struct.pack(f"<I{len(sizes)}I?", len(sizes), *sizes, False))
+        unless_saved = struct.pack("<Iqqq", 0, 0, 0, 0)
+        body = struct.pack(f"<I{len(sizes)}I?", len(sizes), *sizes, False) + unless_saved
+        self._send(1, request, body)
 
     def has_reply(self, request: int) -> bool:
         mailbox_bytes = os.fstat(self.mailboxes).st_size // MAILBOXES
