@@ -9,14 +9,19 @@ namespace {
 
 constexpr Duration kUpgradePollInterval = 100ms;
 
-bool tells_of_formats(const protocol::MasterStatus& answer) {
-  return !answer.formats->masters.empty();
+// A master knows no format beyond its own, so an old one takes every node for old.
+Format newest_known_to(const protocol::MasterStatus& answer) {
+  Format newest{};
+  for (const protocol::NodeFormat& master : answer.formats->masters) {
+    newest = std::max(newest, master.newest);
+  }
+  return newest;
 }
 
-// The root's leader decides, so its view counts if it has one.
+// The root's leader decides, so its view counts unless it is old.
 const protocol::MasterStatus& best_informed(const std::vector<protocol::MasterStatus>& answers) {
   return *std::ranges::max_element(answers, {}, [](const protocol::MasterStatus& answer) {
-    return std::tuple(tells_of_formats(answer), answer.leads_root, answer.version);
+    return std::tuple(newest_known_to(answer), answer.leads_root, answer.version);
   });
 }
 
@@ -66,15 +71,11 @@ Result<UpgradeStatus> fetch_upgrade_status(const Access& access) {
     return survey.error();
   }
   const protocol::MasterStatus& best = best_informed(survey->answers);
-  UpgradeStatus status{*best.formats, tells_of_formats(best)};
+  UpgradeStatus status{*best.formats};
   for (const protocol::MasterStatus& answer : survey->answers) {
     status.formats.fleet = std::max(status.formats.fleet, answer.formats->fleet);
     *status.formats.is_finishing |= *answer.formats->is_finishing;
-    if (!status.knows_every_node) {
-      status.formats.masters.push_back({answer.name, true, Format::k10});
-    }
   }
-  std::ranges::sort(status.formats.masters, {}, &protocol::NodeFormat::name);
   status.can_go_back = !status.is_finished() && !*status.formats.is_finishing &&
                        std::ranges::any_of(survey->answers, &protocol::MasterStatus::leads_root);
   if (status.is_finished()) {

@@ -6,10 +6,7 @@
 namespace poolkv::admin {
 
 struct UpgradeStatus {
-  // A master of release 0.1 cannot say what other nodes speak. While there is no later one, this
-  // has only the masters that have answered.
   protocol::FormatStatus formats;
-  bool knows_every_node = false;
   // Only the root's leader knows that no `finish` has been accepted.
   bool can_go_back = false;
   // Those that have yet to take up the fleet's format, or to say so.

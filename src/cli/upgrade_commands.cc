@@ -52,9 +52,6 @@ void print_upgrade(const admin::UpgradeStatus& status) {
              raw(kNewestFormat));
   print_by_format("Masters", status.formats.masters);
   print_by_format("Owners", status.formats.owners);
-  if (!status.knows_every_node) {
-    fmt::print("The other nodes are listed once a master has been upgraded.\n");
-  }
   if (!status.is_finished()) {
     fmt::print("{}\n", status.next_step());
   } else if (status.is_taken_up()) {

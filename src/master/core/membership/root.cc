@@ -171,7 +171,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
 }
 
 void Root::on_register(const protocol::Register& request) {
-  if (!leader_) {
+  if (!leader_ || *context_.fleet.facts().format < kOldestPeerFormat) {
     return;
   }
   note_former_fleet(request.identity.name, context_, leader_->proposals);
@@ -240,22 +240,21 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
                 ? "this tool is older than the masters; finish the upgrade with their release's"
                 : obstacles_to(kNewestFormat, context_.format_status());
   }
-  if (order.action > protocol::Action::kFinishUpgrade && leader_ &&
-      leader_->proposals.format() < Format::k11) {
-    fault = protocol::kNamespacesNeedUpgrade;
-  }
   if (!fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
   } else if (awaits_decision) {  // It is answered when it comes again, after the rise.
     leader_->is_finishing_upgrade = true;
-  } else if (leader_) {  // Otherwise the tool sends it again, to the next leader.
+  } else if (leader_ && leader_->proposals.format() >= kOldestPeerFormat) {
+    // Otherwise the tool sends it again.
     leader_->orders[order.nonce] = link;
     leader_->proposals.add(order);
   }
 }
 
 bool Root::is_finishing_upgrade() const {
-  return (leader_ && leader_->is_finishing_upgrade) || has_upgrade_decision(context_.fleet.facts());
+  return (leader_ &&
+          (leader_->is_finishing_upgrade || leader_->proposals.format() < kOldestPeerFormat)) ||
+         has_upgrade_decision(context_.fleet.facts());
 }
 
 void Root::poll(Time now) {
@@ -297,14 +296,16 @@ void Root::poll(Time now) {
 
 // A decided upgrade waits for a node that is unheard, or has gone back. Once any disk has risen,
 // which is closed to the old program, the only way is forward.
+//
+// A log from before kOldestPeerFormat needs no order. It rises that far without waiting for any
+// node, since no program that lacks that format is served.
 void Root::complete_upgrade() {
   Format format = context_.groups.format();
   if (leader_->proposals.format() < kNewestFormat && is_finishing_upgrade()) {
     leader_->is_finishing_upgrade = true;  // Later orders can push the decision out.
     if (has_upgrade_decision(context_.fleet.facts()) || !enforced(Safeguard::kDecideBeforeRising)) {
-      if (obstacles_to(kNewestFormat, context_.format_status()).empty()) {
-        format = kNewestFormat;
-      }
+      const bool is_spoken_by_all = obstacles_to(kNewestFormat, context_.format_status()).empty();
+      format = std::max(format, is_spoken_by_all ? kNewestFormat : kOldestPeerFormat);
     } else if (leader_->proposals.are_all_applied()) {
       leader_->proposals.add(upgrade_decision());
     }
