@@ -124,8 +124,7 @@ struct Descent {
   TermSpan shared_term_span;    // Unused too.
 };
 
-// ---- A master of release 0.1 asks before it obeys a reset. No later one answers, so it never
-// does.
+// ---- Retired. They keep their places in Message.
 
 struct LossCheck {
   uint64_t loss_check = 0;

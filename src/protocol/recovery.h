@@ -64,7 +64,7 @@ constexpr Generation generation_of(auto number) {
   return Generation{raw(number) >> kGenerationShift};
 }
 
-// ---- The orders of release 0.1, which no log carried. Masters read them only to ignore them.
+// ---- Retired. They keep their places in ToMaster.
 
 struct SeenMaster {
   MasterId id{};

@@ -67,8 +67,6 @@ class Master : public consensus::Application {
   bool owners_hear(MasterId disk, Time now) const;
   // From an operator on this master's host. It holds for this run, on top of earlier ones.
   Result<> recover(const protocol::RecoveryOrder& order, Time now);
-  // "recover" or "reset", if one has come over the network since the previous call.
-  std::string take_ignored_order() { return std::exchange(ignored_order_, {}); }
 
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
@@ -113,7 +111,6 @@ class Master : public consensus::Application {
   std::vector<Ticker> wakes_;          // Of other threads, by each writer.
   std::vector<protocol::MasterInfo> listed_;
   std::vector<MasterId> excused_;
-  std::string ignored_order_;
   UsageCounter usage_counter_;
   UsageReporter usage_reporter_{shards_, context_.groups};
   Ticker shard_ticks_{20ms};

@@ -104,7 +104,6 @@ void HealthReporter::update(Server& server, Time now) {
   consensus::NodeStatus node = server.node().status(now);
   log_changes(server, node, status.caught_up, now);
   log_foreign_owners(status_.strays, status.strays);
-  log_ignored_order(server.take_ignored_order(), now);
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   node_ = std::move(node);
@@ -148,18 +147,6 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
       spdlog::log(level, text);
     }
     next_complaint_ = now + kComplaintInterval;
-  }
-}
-
-// The tool of release 0.1 repeats an order several times a second.
-void HealthReporter::log_ignored_order(std::string order, Time now) {
-  if (!order.empty() && (order != ignored_order_ || now >= ignored_at_ + kComplaintInterval)) {
-    spdlog::warn(
-        "ignored an order to {}, because the network carries no such order; the tool of this "
-        "release says what to do",
-        order);
-    ignored_order_ = std::move(order);
-    ignored_at_ = now;
   }
 }
 

@@ -23,12 +23,9 @@ class HealthReporter {
   void collect(service::Metrics& metrics);
   void log_changes(const Server& server, const consensus::NodeStatus& node, bool caught_up,
                    Time now);
-  void log_ignored_order(std::string order, Time now);
 
   std::atomic<Time> next_update_ = Clock::now();
   std::optional<Time> next_complaint_;
-  std::string ignored_order_;  // The last that was logged.
-  Time ignored_at_;
 
   std::mutex mutex_;
   protocol::MasterStatus status_;

@@ -26,7 +26,6 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   consensus::Node& node() { return node_; }
   const Master& master() const { return master_; }
   void set_stop_intent(protocol::StopIntent intent) { master_.set_stop_intent(intent); }
-  std::string take_ignored_order() { return master_.take_ignored_order(); }
   Result<> recover(const protocol::RecoveryOrder& order, Time now) {
     return master_.recover(order, now);
   }

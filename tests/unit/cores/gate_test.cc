@@ -122,9 +122,7 @@ TEST_F(GateTest, AnOwnerCannotSpeakForOneThatIsAboutToRegister) {
 TEST_F(GateTest, TheNetworkCarriesNoOrderToRecoverOrToReset) {
   const LinkId tool = connect(Party::kOperator, "operator");
   EXPECT_TRUE(send(tool, Recover{}));
-  EXPECT_EQ(rig_.master().take_ignored_order(), "recover");
   EXPECT_TRUE(send(tool, Reset{.generation = Generation{1}, .groups = {{GroupId{1}}}}));
-  EXPECT_EQ(rig_.master().take_ignored_order(), "reset");
   expect_no_harm();
 }
 
