@@ -25,14 +25,14 @@ Json describe(const MasterSummary& master) {
           {"zone", master.zone}};
 }
 
-Json describe(const protocol::DiskReport& disk, Format fleet_format) {
+Json describe(const protocol::DiskReport& disk) {
   if (disk.state == protocol::DiskState::kNone) {
     return nullptr;
   }
   return {{"state", name_of(disk.state)},
           {"size_bytes", disk.size_bytes},
           {"saved_bytes", disk.saved_bytes},
-          {"shared_bytes", fleet_format >= Format::k12 ? Json(*disk.shared_bytes) : Json()},
+          {"shared_bytes", *disk.shared_bytes},
           {"copies", disk.copies},
           {"hits", disk.hits},
           {"hit_bytes", disk.hit_bytes},
@@ -74,7 +74,7 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"disk_hits", report.disk->hits},
           {"misses", report.misses},
           {"evictions", report.evictions},
-          {"disk", describe(*report.disk, *report.fleet_format)},
+          {"disk", describe(*report.disk)},
           {"unleased_shards", report.unleased_shards},
           {"unreachable_peers", report.unreachable_peers},
           {"backlog_us", *report.backlog / 1us},

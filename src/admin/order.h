@@ -7,7 +7,7 @@ namespace poolkv::admin {
 // Returns once the root group has committed the order, or has said why it will not. It follows
 // the root from leader to leader, and the order takes effect once however often it is sent.
 Result<> give_order(const Access& access, protocol::Order order, Duration patience);
-// The same, with a version of the root that has the order's effect. Release 0.1 says zero.
+// The same, with a version of the root that has the order's effect.
 Result<LogIndex> commit_order(const Access& access, protocol::Order order, Duration patience);
 
 // The root answers every copy of a committed order alike. Any other refusal is of one copy only.

@@ -179,7 +179,6 @@ Safeguard named(std::string_view name) {
       {"end-only-mismatches", Safeguard::kEndOnlyMismatches},
       {"mend-unreadable", Safeguard::kMendUnreadable},
       {"give-way-to-saves", Safeguard::kGiveWayToSaves},
-      {"know-older-saves", Safeguard::kKnowOlderSaves},
       {"verify-after-joining", Safeguard::kVerifyAfterJoining},
       {"count-only-readable", Safeguard::kCountOnlyReadable},
       {"spare-pools", Safeguard::kSparePools},

@@ -140,8 +140,7 @@ enum class Safeguard {
   kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
   kEndOnlyMismatches,   // or gives an error.
   kMendUnreadable,      // One that stays unreadable is replaced from another holder,
-  kGiveWayToSaves,      // and holds up no save of an unpinned value,
-  kKnowOlderSaves,      // not even a holder's in a format that does not call it one.
+  kGiveWayToSaves,      // and holds up no save of an unpinned value.
   kVerifyAfterJoining,  // No save counts on a load that began before it.
   kCountOnlyReadable,   // Copies on a disk that does not read are missing,
   kSparePools,          // but repair fills no pool with a disk's values.

@@ -510,21 +510,6 @@ TEST_F(DiskTier, DisksThatHangForLongGiveWayOnlyToSaves) {
   EXPECT_EQ(count_readable(), last_);
 }
 
-TEST_F(DiskTier, AHoldersSaveIsKnownForOneInFormat11) {
-  put_more(2 * kInAPool);
-  const protocol::Value value = value_of(1);
-  rig_.drive(0).set_hanging(true);
-  rig_.drive(1).set_hanging(true);
-  put_more(1);
-  rig_.pass(6s);
-
-  const Incarnation asker = report(1).incarnation;
-  const protocol::PeerNote note = protocol::Verify{{}, value.key, value.id, asker, true};
-  rig_.owner(0).on_note(asker, encode_marked(note, Format::k11), rig_.now());
-  rig_.pass(1s);
-  EXPECT_FALSE(rig_.owner(0).copies().holds(value.id));
-}
-
 TEST_F(DiskTier, ErrorsOfEveryDiskEndNoCopy) {
   put_more(2 * kInAPool);
   rig_.drive(0).set_failing(true);

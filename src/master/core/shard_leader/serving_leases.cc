@@ -101,11 +101,6 @@ bool ServingLeases::has_epoch(Incarnation owner, Epoch epoch) const {
   return found != leases_.end() && found->second.open && found->second.epoch == epoch;
 }
 
-bool ServingLeases::speaks(Incarnation owner, Format format) const {
-  const auto found = leases_.find(owner);
-  return found != leases_.end() && found->second.route.format >= format;
-}
-
 std::vector<Incarnation> ServingLeases::owners() const {
   return owners_in_order(leases_,
                          [](Incarnation /*owner*/, const Lease& lease) { return lease.open; });

@@ -38,7 +38,6 @@ class ServingLeases {
   bool is_open(Incarnation owner) const;    // And not paused.
   bool has_epoch(Incarnation owner) const;  // Paused or not.
   bool has_epoch(Incarnation owner, Epoch epoch) const;
-  bool speaks(Incarnation owner, Format format) const;
   std::vector<Incarnation> owners() const;           // Those with an epoch. Sorted.
   std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
   protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.

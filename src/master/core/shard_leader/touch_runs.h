@@ -46,8 +46,7 @@ class TouchRuns {
     // An heir reclaims first what is being read.
     const Incarnation to =
         roster_.awaited->empty() ? run.holder : roster_.heir_of(run.holder).value_or(run.holder);
-    if (run.keys.size() > 1 && *roster_.format >= protocol::Touches::kSince &&
-        leases_.speaks(to, protocol::Touches::kSince)) {
+    if (run.keys.size() > 1) {
       leases_.send_lazily(to, protocol::Touches{run.keys});
     } else {
       for (const Digest& key : run.keys) {

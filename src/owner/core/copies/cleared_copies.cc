@@ -40,7 +40,7 @@ void Copies::stop_hits(GroupId shard, protocol::NamespaceId id) {
     suspended_.set(raw(id));
     return;
   }
-  // Its workers may be of release 0.1, and heed no suspension.
+  // The annex suspends no hits of its workers.
   for (const SlotId slot : in_shard(shard)) {
     if (Copy& copy = copies_[raw(slot)]; is_cleared(copy)) {
       unpublish(copy);

@@ -43,8 +43,7 @@ void FoundVictims::on_answer(WriteId value, const Answer& answer) {
       disk_.learn_of_pin(*copy);
       return;
     }
-    // Or it would count as lost. An older leader's refusal could pass for the answer to a claim.
-    if (!answer.copy && context_.format >= Format::k12) {
+    if (!answer.copy) {  // Or it would count as lost.
       ++context_.counters.evictions;
       ++context_.counters.disk->evictions;
       const Digest& key = record.value.key;

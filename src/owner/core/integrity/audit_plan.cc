@@ -125,11 +125,7 @@ void AuditPlan::advance(GroupId shard, Audit& audit, Allowance& left) {
   }
   --left.questions;
   audit.owes_question = false;
-  if (state_.format >= protocol::AskHoldings::kSince) {
-    links_.send(shard, protocol::AskHoldings{});
-  } else {
-    sort_copies(shard, nullptr);
-  }
+  links_.send(shard, protocol::AskHoldings{});
 }
 
 }  // namespace poolkv::owner

@@ -148,7 +148,6 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
     return;
   }
   const bool keeps_lease = group.link != LinkId{} && leading.term > group.term && !has_news &&
-                           state_.format >= Format::k11 &&
                            group.deadline > state_.now + kLastOfEarlierLease &&
                            !group.earlier_deadline;
   group.term = leading.term;

@@ -10,10 +10,9 @@ void ChainProbes::ask(std::span<const Digest> keys, const std::shared_ptr<Asker>
     std::vector<Key> keys;
   };
   absl::InlinedVector<Draft, 8> drafts;
-  const bool is_spoken = state_.format >= protocol::ProbeChain::kSince;
   for (size_t position = 0; position < keys.size(); ++position) {
     const GroupId shard = state_.shard_of(keys[position]);
-    const LinkId link = is_spoken ? links_.leader(shard) : LinkId{};
+    const LinkId link = links_.leader(shard);
     if (link == LinkId{}) {
       asker->on_answer(position, {}, protocol::Abstains{});
       continue;

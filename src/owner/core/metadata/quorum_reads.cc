@@ -145,7 +145,7 @@ void QuorumReads::begin_round(const Digest& key, Watch& watch) {
   Round& round = rounds_.try_emplace(*watch.round, Round{shard}).first->second;
   round.keys.push_back(key);
   ++round.watched;
-  if (round.keys.size() == protocol::kMaxQuorumKeys || state_.format < Format::k11) {
+  if (round.keys.size() == protocol::kMaxQuorumKeys) {
     send_new_rounds();
   }
   back_off(key, watch);

@@ -5,7 +5,7 @@
 namespace poolkv::owner {
 
 void ClosedDisks::on_closing(const protocol::Closing& closing) {
-  if (fleet_.find(closing.sender) == nullptr || context_.format < protocol::ReadBack::kSince) {
+  if (fleet_.find(closing.sender) == nullptr) {
     return;
   }
   Disk& disk = disk_of(closing.sender);

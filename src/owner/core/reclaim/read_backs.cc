@@ -11,7 +11,7 @@ constexpr size_t kMostReadsForAPartner = 8;
 }  // namespace
 
 bool ReadBacks::try_to_finish() {
-  if (context_.format >= protocol::Closing::kSince && !std::exchange(has_begun_, true)) {
+  if (!std::exchange(has_begun_, true)) {
     find_partners();
   }
   bool is_finished = true;

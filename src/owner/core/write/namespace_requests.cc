@@ -27,10 +27,6 @@ void NamespaceRequests::clear(WorkerId worker, const protocol::Clear& request) {
 }
 
 void NamespaceRequests::ask(Request request) {
-  if (context_.format < protocol::NamespaceRequest::kSince) {
-    answer(request.deadline, NamespaceOutcome::kNotUpgraded);
-    return;
-  }
   request.question.id = last_id_ = successor(last_id_);
   request.question.owner = context_.self;
   request.timeout = context_.alarms.set(request.deadline, [this, id = last_id_] {

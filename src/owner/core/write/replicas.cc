@@ -28,7 +28,7 @@ void Replicas::on_store(const protocol::Store& store) {
   if (const Hold known = copies_.find(id)) {
     if (known->whole && waiting_.contains(id)) {
       answer(id, true);  // The first answer may have been lost.
-    } else if (known->extent && pulling_.contains(id) && context_.format >= Format::k11) {
+    } else if (known->extent && pulling_.contains(id)) {
       fleet_.post(id.writer, protocol::Storing{id, context_.self});
     }
     return;
@@ -42,9 +42,7 @@ void Replicas::on_store(const protocol::Store& store) {
   }
   copy->role = Role::kPending;
   copy->position = store.position;
-  if (context_.format >= Format::k12) {
-    copy->put_in = *store.space;
-  }
+  copy->put_in = *store.space;
   waiting_[id] = {copy, Offer(copy),
                   context_.alarms.set(context_.now + protocol::kPlacementLease,
                                       [this, id] { on_lease_expired(id); })};
