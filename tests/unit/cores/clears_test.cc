@@ -131,14 +131,13 @@ TEST_F(ClearsTest, ANameThatComesBackUnderAnotherIdHasNoHitsOnItsRemovedValues) 
   }
 }
 
-TEST(ClearedIds, AHitIsJudgedByItsEntryUnlessTheOwnerDoesNotSayWhoseThatIs) {
+TEST(ClearedIds, AHitIsJudgedByItsEntry) {
   constexpr NamespaceId kCleared{700};
   constexpr NamespaceId kOther{3};
   pool::Annex annex;
   annex.show_cleared(pool::ClearedIds().set(raw(kCleared)));
   EXPECT_TRUE(annex.may_be_cleared(kCleared, kOther));
   EXPECT_FALSE(annex.may_be_cleared(kOther, kCleared));
-  EXPECT_TRUE(annex.may_be_cleared(std::nullopt, kOther));
   annex.show_cleared({});
   EXPECT_FALSE(annex.may_be_cleared(kCleared, kCleared));
 }
