@@ -85,7 +85,8 @@ struct Claim {
 inline constexpr size_t kMostClaims = 256;  // In one Reclaim.
 
 // The sender has a good copy of each value, and takes its predecessor's place wherever the record
-// still names that. Each claim is answered with Saved, Released or Revoke, and may be repeated.
+// still names that. Each claim is answered with Saved, Retained, Released or Revoke, and may be
+// repeated. A former holder claims its row likewise, to learn whether it still is one.
 struct Reclaim {
   static constexpr Format kSince = Format::k11;
 

@@ -82,7 +82,7 @@ enum class DiskHealth : uint8_t {
 
 // How soon an owner's pins are safe from a power cut.
 enum class Durability : uint8_t {
-  kNone,  // It has no disk, or that is out of order, or has lately failed to take a pin.
+  kNone,  // It has no disk, or that is out of order.
   kSlow,
   kPrompt,
 };

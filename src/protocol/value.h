@@ -29,6 +29,11 @@ inline bool names(const Holders& holders, Incarnation owner) {
   return std::ranges::count(named(holders), owner) > 0;
 }
 
+// For one that they name.
+inline size_t place_of(const Holders& holders, Incarnation holder) {
+  return static_cast<size_t>(std::ranges::find(holders, holder) - holders.begin());
+}
+
 // The two owners that a reader should fetch a value from: the second if the first fails it. For a
 // hot value they may themselves be still receiving. Either may be zero.
 using Sources = std::array<Incarnation, 2>;

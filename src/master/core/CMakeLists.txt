@@ -9,6 +9,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/departures.cc
   shard_leader/drain_line.cc
   shard_leader/grants.cc
+  shard_leader/handover_questions.cc
   frontend/frontend.cc
   frontend/link_queue.cc
   frontend/link_gate.cc
@@ -39,11 +40,15 @@ add_library(poolkv_master_core STATIC
   shard_leader/revocation_tracker.cc
   shard.cc
   shard_leader/shard_leader.cc
+  shard_leader/answers.cc
   shard_leader/shortfall.cc
   shard_leader/zone_spread.cc
   membership/shard_map.cc
   shard_state/shard_snapshot.cc
   shard_state/shard_state.cc
+  shard_state/handover_table.cc
+  shard_state/holder_changes.cc
+  shard_state/tombstones.cc
   shard_state/dedup_table.cc
   shard_state/unapplied.cc
   shard_leader/tenure.cc

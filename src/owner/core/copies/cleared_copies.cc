@@ -65,7 +65,7 @@ void Copies::end_cleared_on_disk(size_t most_rows) {
     next_disk_row_ = (next_disk_row_ > 0 ? next_disk_row_ : disk_rows_at_clear_) - 1;
     DiskCopy& copy = disk_.at(static_cast<DiskRowId>(next_disk_row_));
     if ((copy.is_saved() || copy.stage == DiskStage::kWriting ||
-         copy.stage == DiskStage::kPrepared) &&
+         copy.stage == DiskStage::kPrepared || copy.stage == DiskStage::kFormer) &&
         is_cleared(copy)) {
       disk_.end(copy);
     }

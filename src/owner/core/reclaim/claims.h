@@ -8,8 +8,8 @@
 
 namespace poolkv::owner {
 
-// An heir's claims on their way through the shards, in batches. Each is sent again in every epoch
-// until it is answered. It knows nothing of where the copies lie.
+// The claims of an heir or a former holder on their way through the shards, in batches. Each is
+// sent again in every epoch until it is answered. It knows nothing of where the copies lie.
 //
 // Only a window of them is under way, so the masters' own pace sets that of all heirs together.
 class Claims {
@@ -18,7 +18,7 @@ class Claims {
 
   void add(const protocol::Claim& claim, bool is_urgent);
   void hurry(const Digest& key);  // If its claim is yet to be sent.
-  // The shard has said Saved, Released or Revoke. True if that answers a claim.
+  // The shard has said Saved, Retained, Released or Revoke. True if that answers a claim.
   bool on_answer(GroupId id, WriteId value);
   void on_cut_off(GroupId id);
   void poll();

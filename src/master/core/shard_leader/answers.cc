@@ -1,0 +1,201 @@
+// What ShardLeader does once a command is applied: it revokes what has ended, and only then tells.
+#include "base/sabotage.h"
+#include "master/core/shard_leader/shard_leader.h"
+
+namespace poolkv::master {
+
+using protocol::named;
+using protocol::Record;
+
+void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
+  if (effect.fenced) {
+    revocations_.on_fence(now);
+  }
+  if (!effect.begun.empty()) {
+    revoke_generations(effect.begun, index, now);
+  }
+  for (const Digest& key : effect.swept) {
+    grants_.take(key);
+  }
+  for (const auto& [former, released] : effect.released) {
+    leases_.send(former, released);
+  }
+  if (!effect.key) {
+    if (state_.roster().rank() != outlook_->roster().rank()) {
+      show(outlook_->overdue());
+    }
+    return;
+  }
+  const Digest& key = *effect.key;
+  if (effect.ended) {
+    revoke_everywhere(*effect.ended, index, effect.evictor, now);
+    if (effect.ended->pinned) {
+      tell_heirs();  // Its writer may want that room at once.
+    }
+  }
+  if (leases_.has_epoch(effect.dismissed)) {
+    // It may still be serving the value, now as a cache.
+    const Record& record = *state_.records().find(key);
+    if (enforced(Safeguard::kKeepFormerHolders)) {
+      grants_.keep_former_holder(key, effect.dismissed);
+    } else {
+      grants_.grant(record, effect.dismissed);
+    }
+    handovers_.dismiss(effect.dismissed, key, record.value.id);
+  } else if (effect.retained != Incarnation{}) {
+    handovers_.dismiss(effect.retained, key, state_.records().find(key)->value.id);
+  }
+  if (effect.refused) {
+    on_refused(*effect.refused);
+  }
+  if (effect.is_claimed) {
+    const WriteId value = state_.records().find(key)->value.id;
+    ask({key, effect.asker, Epoch{}, effect.record_changed, value}, now);
+  } else if (effect.asker != Incarnation{}) {
+    ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
+  }
+  repairer_.on_applied(key, effect, now);
+  rescues_.on_applied(effect, now);
+  if (effect.record_changed) {
+    shortfall_.on_record_changed(key);
+  }
+  if (auto waiting = until_lost_.extract(key)) {
+    ask_all(std::move(waiting.mapped()), now);
+  }
+}
+
+void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarnation evictor,
+                                    Time now) {
+  const Digest& key = record.value.key;
+  const bool was_settled = revocations_.begin(key, index);
+  // Holdings grant a value that an earlier leader had settled, though this one doubts its key.
+  const bool may_be_granted =
+      was_settled || (revocations_.is_in_doubt() && enforced(Safeguard::kAwaitInDoubt));
+  const bool awaited = may_be_granted && enforced(Safeguard::kAwaitRevocations);
+  Grants::Owners owners = grants_.take(key);
+  for (const Incarnation holder : named(record.holders)) {
+    owners.push_back(holder);
+  }
+  for (const Incarnation owner : owners) {
+    if (leases_.revoke(owner, protocol::Revoke{record.value.id},
+                       awaited ? std::optional(key) : std::nullopt,
+                       owner == evictor ? Urgency::kSoon : Urgency::kLazy) &&
+        awaited) {
+      revocations_.await(key, owner);
+    }
+  }
+  if (was_settled) {
+    cleared_.push_back(key);
+    clear_debts(now);
+  }
+}
+
+// Every owner may have some grant on them, and to find out which would take as long as the sweep.
+void ShardLeader::revoke_generations(const std::vector<protocol::NamespaceGeneration>& begun,
+                                     LogIndex index, Time now) {
+  const Digest key = key_of_clears(index);
+  const bool was_settled = revocations_.begin(key, index);
+  const auto awaited_by = enforced(Safeguard::kAwaitClears) ? std::optional(key) : std::nullopt;
+  const protocol::Cleared cleared{begun, state_.roster().removals()};
+  for (const Incarnation owner : leases_.owners()) {
+    if (leases_.revoke(owner, cleared, awaited_by, Urgency::kSoon) && awaited_by) {
+      revocations_.await(key, owner);
+    }
+  }
+  if (was_settled) {
+    cleared_.push_back(key);
+    clear_debts(now);
+  }
+}
+
+void ShardLeader::clear_debts(Time now) {
+  std::vector<Question> freed;
+  for (const Digest& key : cleared_) {
+    revocations_.clear(key, freed);
+  }
+  cleared_.clear();
+  revocations_.end_inherited_doubt(now, freed);
+  ask_all(std::move(freed), now);
+}
+
+void ShardLeader::ask(const Question& question, Time now) {
+  std::optional<Grants::Owners> debtors = revocations_.withhold(question.key, question);
+  if (const Clear* clear = debtors ? nullptr : state_.unsettled_clear(question.key);
+      clear != nullptr && enforced(Safeguard::kWithholdCleared)) {
+    debtors = revocations_.withhold(key_of_clears(clear->index), question);
+  }
+  if (debtors) {
+    for (const Incarnation debtor : *debtors) {
+      leases_.send(debtor, protocol::Hurry{});
+    }
+    if (std::holds_alternative<protocol::Lookup>(question.about) &&
+        leases_.has_epoch(question.asker, question.epoch)) {
+      const bool has_value = state_.records().find(question.key) != nullptr;
+      leases_.send(question.asker, protocol::Unsettled{question.key, has_value});
+    }
+  } else if (!is_sure(now)) {
+    until_sure_.push_back(question);
+    context_.needs_round.raise();
+  } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
+    answer_lookup(question, *lookup, now);
+  } else {
+    tell_decision(question);
+  }
+}
+
+void ShardLeader::ask_all(std::vector<Question> questions, Time now) {
+  for (const Question& question : questions) {
+    ask(question, now);
+  }
+}
+
+void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup& lookup,
+                                Time now) {
+  if (!leases_.has_epoch(question.asker, question.epoch)) {
+    return;
+  }
+  const Record* record = state_.records().find(question.key);
+  if (record == nullptr) {
+    leases_.send(question.asker, protocol::Missing{question.key});
+    return;
+  }
+  const Roster& roster = state_.roster();
+  if (roster.is_lost(record->holders)) {
+    // Not-found is told only once the loss is committed and the caches have let go. If there are
+    // former holders, the answer names them instead.
+    propose_now(Lose{question.key});
+    until_lost_[question.key].push_back(question);
+    return;
+  }
+  const auto sources =
+      lookup.wants_grant ? std::optional(grants_.grant(*record, question.asker)) : std::nullopt;
+  leases_.send(question.asker, outlook_->found(*record, question.asker, sources));
+  if (lookup.is_use) {
+    note_use({question.key, record->holders, question.asker}, now);
+  }
+}
+
+void ShardLeader::tell_decision(const Question& question) {
+  const auto* decided = std::get_if<protocol::Decided>(&question.about);
+  // From the record as it is now, not as the write left it: that makes it safe as a grant.
+  const Record* record = state_.records().find(question.key);
+  if (record != nullptr) {
+    for (const Incarnation holder : named(record->holders)) {
+      if (holder == question.asker && decided == nullptr) {
+        leases_.send_soon(holder, protocol::Saved{*record});
+      } else if (question.tell_holders || holder == question.asker) {
+        leases_.send_lazily(holder, protocol::Saved{*record});
+      }
+    }
+  }
+  if (decided != nullptr) {
+    leases_.send_soon(question.asker, protocol::Decided{decided->id, decided->outcome, term_span_,
+                                                        decided->is_new_key});
+  } else if (const WriteId value = std::get<WriteId>(question.about);
+             record == nullptr || record->value.id != value) {
+    // If a clear has ended it meanwhile, no Revoke has named it.
+    leases_.send_soon(question.asker, protocol::Released{question.key, value});
+  }
+}
+
+}  // namespace poolkv::master

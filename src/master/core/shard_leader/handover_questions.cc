@@ -1,0 +1,87 @@
+#include "master/core/shard_leader/handover_questions.h"
+
+#include "base/sabotage.h"
+
+namespace poolkv::master {
+
+using protocol::DiskHealth;
+
+namespace {
+
+// With ten steps a second and the usual 48 shards, this keeps up with 120,000 moves a second.
+constexpr size_t kMostHandoversPerStep = 256;
+// Long enough for the answers to commit, so that few are given twice.
+constexpr Duration kRestBetweenQuestions = 150ms;
+// A former holder is told once, and answers then. It seldom loses its row later.
+constexpr uint64_t kLapsPerReminder = 16;
+
+}  // namespace
+
+// What is known of the old holder's disk may lag. Beside a new holder with a sound disk, a needless
+// former holder costs only a moment.
+bool HandoverQuestions::keeps_former(const protocol::Adopt& adopt) const {
+  const Roster& roster = state_.roster();
+  const Roster::Entry* keeper = roster.keeper_of(adopt.replaces);
+  if (keeper == nullptr || *roster.format < protocol::Retained::kSince ||
+      !enforced(Safeguard::kRetainFormers)) {
+    return false;
+  }
+  return fleet_.has_used_disk(keeper->incarnation) ||
+         *leases_.fill_of(keeper->incarnation).disk != DiskHealth::kNone ||
+         (!leases_.has_epoch(keeper->incarnation) &&
+          *leases_.fill_of(adopt.id.writer).disk == DiskHealth::kSound);
+}
+
+bool HandoverQuestions::is_news(const protocol::RowReport& report) const {
+  const Handover* handover = state_.handovers().find(report.key);
+  const protocol::Record* record = state_.records().find(report.key);
+  return handover != nullptr && record != nullptr && handover->is_news(*record, report);
+}
+
+void HandoverQuestions::dismiss(Incarnation owner, const Digest& key, WriteId value) {
+  const protocol::Record* record = state_.records().find(key);
+  if (record == nullptr || record->value.id != value || !state_.handovers().is_former(key, owner)) {
+    leases_.send(owner, protocol::Released{key, value});
+  } else if (leases_.speaks(owner, protocol::Retained::kSince)) {
+    leases_.send(owner, protocol::Retained{key, value});
+  }
+}
+
+void HandoverQuestions::step(Time now) {
+  const auto& all = state_.handovers().all();
+  if (all.empty() || now < rests_until_) {
+    return;
+  }
+  auto next = all.lower_bound(next_);
+  for (size_t left = kMostHandoversPerStep; left > 0 && next != all.end(); --left, ++next) {
+    // A cleared value has no record, and its handover ends when it is swept.
+    if (const protocol::Record* record = state_.records().find(next->first)) {
+      ask(*record, next->second);
+    }
+  }
+  next_ = next != all.end() ? next->first : Digest{};
+  if (next == all.end()) {
+    ++laps_;
+    rests_until_ = now + kRestBetweenQuestions;
+  }
+}
+
+// A pin may wait for good, for a holder without a disk. That one's answer would change nothing.
+void HandoverQuestions::ask(const protocol::Record& record, const Handover& handover) {
+  const protocol::Value& value = record.value;
+  for (const Incarnation holder : protocol::named(record.holders)) {
+    const bool is_in_vain = record.pinned && *leases_.fill_of(holder).disk == DiskHealth::kNone &&
+                            enforced(Safeguard::kRetainForPins);
+    if (handover.waits_for(record, holder) && !is_in_vain &&
+        leases_.speaks(holder, protocol::AskSynced::kSince)) {
+      leases_.send_soon(holder, protocol::AskSynced{value.key, value.id});
+    }
+  }
+  if (laps_ % kLapsPerReminder == kLapsPerReminder - 1) {
+    for (const Incarnation former : handover.formers) {
+      dismiss(former, value.key, value.id);
+    }
+  }
+}
+
+}  // namespace poolkv::master

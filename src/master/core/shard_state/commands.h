@@ -1,0 +1,69 @@
+// What a shard's log is made of, and what its leader learns as each command is applied.
+#pragma once
+
+#include <optional>
+
+#include "master/core/membership/roster.h"
+#include "master/core/salt.h"
+#include "protocol/admin.h"
+#include "protocol/shard.h"
+
+namespace poolkv::master {
+
+// For a value whose holders are all gone. Its former holders take their places, or else it ends.
+struct Lose {
+  Digest key;
+};
+
+// Nobody can still be serving a value that ended up to `tombstones`, or serving at all under an
+// incarnation that was fenced up to `fences`.
+struct Settle {
+  LogIndex tombstones{};
+  LogIndex fences{};
+};
+
+// The first entry of a shard that an operator has restarted empty.
+struct StartEmpty {};
+
+// One claim of a protocol::Reclaim. A second one finds no predecessor, so it needs no write id.
+struct Inherit {
+  static constexpr Format kSince = Format::k11;
+
+  Digest key;
+  WriteId value;
+  Incarnation heir{};
+};
+
+// Erases one page's cleared records. It is in the log, since their number decides how pages split.
+struct Sweep {
+  static constexpr Format kSince = Format::k11;
+
+  uint32_t page = 0;
+};
+
+// A log entry is a batch of these.
+using ShardCommand =
+    std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
+                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit, Sweep,
+                 Salt, protocol::RowReport>;
+
+// What applying one command did, for the leader to act on.
+struct Effect {
+  std::optional<Digest> key;
+  std::optional<protocol::Record> ended;
+  bool record_changed = false;     // Its holders should be told.
+  Incarnation dismissed{};         // A holder that the record names no longer.
+  Incarnation retained{};          // A former holder that is to be told so.
+  std::optional<Inherit> refused;  // For good, unless it `must_wait`.
+  bool is_claimed = false;         // The asker has got a place without a write of its own.
+  Incarnation asker{};             // Who is waiting for `decided`, if anyone.
+  protocol::Decided decided;
+  Incarnation evictor{};
+  std::optional<protocol::EventKind> event;
+  bool fenced = false;
+  std::vector<protocol::NamespaceGeneration> begun;  // By clears.
+  std::vector<Digest> swept;
+  std::vector<std::pair<Incarnation, protocol::Released>> released;  // Former holders.
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,101 @@
+#include "owner/core/repair/handovers.h"
+
+#include "base/sabotage.h"
+#include "owner/core/disk/tuning.h"
+
+namespace poolkv::owner {
+
+using protocol::RowState;
+
+void Handovers::on_asked(GroupId shard, const protocol::AskSynced& question) {
+  if (const std::optional<RowState> state = state_as_holder(question)) {
+    links_.send_soon(shard,
+                     protocol::RowReport{question.key, question.value, context_.self, *state});
+  }
+}
+
+// Nothing, while a durable row is on its way. This sees to it that one is.
+std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& question) {
+  const WriteId value = question.value;
+  if (!copies_.holds(value)) {
+    lost_copy_reports_.ask_shard(question.key);
+    return std::nullopt;
+  }
+  if (tier_.has_synced(value) || !enforced(Safeguard::kAwaitSync)) {
+    return RowState::kSynced;
+  }
+  if (!tier_.can_sync()) {
+    return is_disk_about_to_open() ? std::nullopt : std::optional(RowState::kUnwritable);
+  }
+  if (!copies_.is_only_in_memory(value)) {
+    return std::nullopt;
+  }
+  const Hold copy = copies_.find(value);
+  WriteBehind& write_behind = tier_.write_behind();
+  if (write_behind.try_write_ahead(copy, copy->record())) {
+    return copies_.is_only_in_memory(value) ? std::optional(RowState::kUnwritable) : std::nullopt;
+  }
+  if (!write_behind.has_repaired_waiting()) {
+    copies_.offer_to_disk(*copy, DiskCandidate::Occasion::kRepaired);
+  }
+  return std::nullopt;
+}
+
+bool Handovers::is_disk_about_to_open() const {
+  return tier_.operations().state() == protocol::DiskState::kOpening &&
+         context_.now < began_.value_or(context_.now) + kLongestWaitForDurability;
+}
+
+// Until the reclaim is over, the row may be on a disk that has not been read.
+void Handovers::on_retained(GroupId shard, const protocol::Retained& retained) {
+  const auto& [key, value] = retained;
+  claims_.on_answer(shard, value);
+  copies_.disk().retain(value);
+  if (copies_.disk().find(value) != nullptr) {
+    formers_[{shard, value}] = {key, Standing::kRetained};
+    return;
+  }
+  formers_.erase({shard, value});
+  if (reclaimer_.is_over()) {
+    links_.send_soon(shard, protocol::RowReport{key, value, context_.self, RowState::kMissing});
+  }
+}
+
+// A record does not show its former holders, and the Retained may have been lost with an epoch.
+void Handovers::on_record(GroupId shard, const protocol::Record& record) {
+  const WriteId value = record.value.id;
+  const DiskCopy* row = copies_.disk().find(value);
+  if (row != nullptr && row->is_saved() && !protocol::names(record.holders, context_.self) &&
+      context_.format >= protocol::Reclaim::kSince && enforced(Safeguard::kRetainUntilTold)) {
+    copies_.disk().retain(value);
+    claim(value, formers_.try_emplace({shard, value}, Former{record.value.key}).first->second);
+  }
+}
+
+void Handovers::on_settled(GroupId shard, WriteId value) {
+  claims_.on_answer(shard, value);
+  formers_.erase({shard, value});
+}
+
+void Handovers::on_serving(GroupId shard) {
+  if (!enforced(Safeguard::kClaimFormerRows)) {
+    return;
+  }
+  for (auto next = formers_.lower_bound({shard, {}});
+       next != formers_.end() && next->first.first == shard; ++next) {
+    claim(next->first.second, next->second);
+  }
+}
+
+void Handovers::claim(WriteId value, Former& former) {
+  if (std::exchange(former.standing, Standing::kClaiming) != Standing::kClaiming) {
+    claims_.add({former.key, value}, /*is_urgent=*/false);
+  }
+}
+
+void Handovers::poll() {
+  began_ = began_.value_or(context_.now);
+  claims_.poll();
+}
+
+}  // namespace poolkv::owner
