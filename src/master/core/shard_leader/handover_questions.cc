@@ -42,7 +42,7 @@ void HandoverQuestions::dismiss(Incarnation owner, const Digest& key, WriteId va
   const protocol::Record* record = state_.records().find(key);
   if (record == nullptr || record->value.id != value || !state_.handovers().is_former(key, owner)) {
     leases_.send(owner, protocol::Released{key, value});
-  } else if (leases_.speaks(owner, protocol::Retained::kSince)) {
+  } else {
     leases_.send(owner, protocol::Retained{key, value});
   }
 }
@@ -72,8 +72,7 @@ void HandoverQuestions::ask(const protocol::Record& record, const Handover& hand
   for (const Incarnation holder : protocol::named(record.holders)) {
     const bool is_in_vain = record.pinned && *leases_.fill_of(holder).disk == DiskHealth::kNone &&
                             enforced(Safeguard::kRetainForPins);
-    if (handover.waits_for(record, holder) && !is_in_vain &&
-        leases_.speaks(holder, protocol::AskSynced::kSince)) {
+    if (handover.waits_for(record, holder) && !is_in_vain) {
       leases_.send_soon(holder, protocol::AskSynced{value.key, value.id});
     }
   }

@@ -45,9 +45,11 @@ class ServingLeases {
   bool has_another_disk(const Roster& roster, const protocol::Holders& holders,
                         Incarnation except) const;
 
-  // These do nothing unless the owner has an epoch. The owner audits its copies in the next.
+  // These do nothing unless the owner has an epoch. The owner audits its copies in the next. Nor do
+  // they send an owner of the last release a message that it does not know.
   void send(Incarnation owner, auto body, Urgency urgency = Urgency::kNow) {
-    if (const Lease* lease = find_open(owner)) {
+    const Lease* lease = find_open(owner);
+    if (lease != nullptr && lease->route.format >= codec::first_format<decltype(body)>()) {
       lease->route.send(shard_, lease->epoch, std::move(body), urgency);
     }
   }

@@ -66,7 +66,7 @@ void Handovers::on_record(GroupId shard, const protocol::Record& record) {
   const WriteId value = record.value.id;
   const DiskCopy* row = copies_.disk().find(value);
   if (row != nullptr && row->is_saved() && !protocol::names(record.holders, context_.self) &&
-      context_.format >= protocol::Reclaim::kSince && enforced(Safeguard::kRetainUntilTold)) {
+      enforced(Safeguard::kRetainUntilTold)) {
     copies_.disk().retain(value);
     claim(value, formers_.try_emplace({shard, value}, Former{record.value.key}).first->second);
   }
