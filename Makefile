@@ -4,7 +4,8 @@
 #   make work               from then on, compiles file by file through ccache, for quick rebuilds
 #   make demo               the main job on a local cluster
 #   make test               unit tests, models, the simulator, and real clusters with faults;
-#                           its parts are test-units, test-models, test-clusters and test-faults
+#                           its parts are test-units, test-models, test-clusters, test-newer-python
+#                           and test-faults
 #   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 6 GB
 #   make test-deploy        the wheels, the image and the chart, on a real control plane; needs root
 #   make compare            poolkv beside its peers, on chat and on each file in TRACES; takes long
@@ -28,6 +29,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 VENV := $(CURDIR)/.venv
 ENGINES := $(CURDIR)/build/engines
 PEERS := $(CURDIR)/build/peers
+NEWER_PYTHON := $(CURDIR)/build/newer-python
 VLLM_CPU := $(CURDIR)/build/vllm-cpu
 TOOLS := build/tools
 DIST := build/dist
@@ -46,11 +48,14 @@ CLUSTER_TESTS := tests/cluster
 MODELS := ^(sim|spec_)
 SABOTAGED := poolkv-sim consensus_test cores_test master_test client_test pool_test disk_test space_test
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
+NEWER_PIP = PATH=$(VENV)/bin:$$PATH $(VENV)/bin/pip --quiet --disable-pip-version-check \
+            --python $(NEWER_PYTHON)/bin/python
 # The engines' 6 GB take pip minutes, and uv seconds.
 UV_INSTALL = $(VENV)/bin/uv pip install --quiet --system-certs --no-deps --python $(@D)/bin/python
 
 .PHONY: build demo test lint format clean work
-.PHONY: test-programs test-units test-models test-clusters test-faults sabotaged test-sabotage
+.PHONY: test-programs test-units test-models test-clusters test-newer-python test-faults
+.PHONY: sabotaged test-sabotage
 .PHONY: test-integrations test-engines test-serving
 .PHONY: bench-gpu bench-vllm fuzz fuzzers package compare results peers small-peers
 .PHONY: programs python released everything engines packages tools-test tools-lint
@@ -69,8 +74,8 @@ demo: programs
 test: test-programs
 	@PRESET=$(PRESET) scripts/test $(BUILD)/test-logs
 
-test-programs: tools-test $(VENV)/bin/prometheus $(BUILD)/build.ninja
-	@$(MAKE) --no-print-directory -j4 everything python released
+test-programs: tools-test tools-wheel $(VENV)/bin/prometheus $(BUILD)/build.ninja
+	@$(MAKE) --no-print-directory -j4 everything python released $(NEWER_PYTHON)/has-poolkv
 
 test-units: everything
 	$(CTEST) -E '$(MODELS)'
@@ -87,6 +92,11 @@ test-sabotage: sabotaged
 test-clusters: test-programs
 	$(call PYTEST,$(VENV)) -n $(CLUSTER_JOBS) --dist worksteal -m 'not hogs_cores' $(CLUSTER_TESTS)
 	$(call PYTEST,$(VENV)) -m hogs_cores $(CLUSTER_TESTS)
+
+# From 3.12 on the wheel is another, and asyncio has eager tasks and another `wait_for`.
+test-newer-python: test-programs
+	$(call PYTEST,$(NEWER_PYTHON)) -n $(CLUSTER_JOBS) --dist worksteal -m 'not hogs_cores' \
+	  $(addprefix tests/cluster/clients/test_,python_*.py cancelled_calls.py closed_clients.py)
 
 test-faults: everything python released
 	$(call PYTEST,$(VENV)) tests/faults
@@ -244,6 +254,18 @@ $(WHEEL): $(WHEEL_SOURCES) $(VENV)/requirements-build
 	@rm -rf $(@D)
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/python -m pip wheel --quiet --no-deps \
 	  --no-build-isolation --config-settings build-dir=build/python --wheel-dir $(@D) \
+	  --config-settings cmake.define.POOLKV_CLIENT_ONLY=true .
+	@touch $@
+
+# That Python may have no pip of its own.
+$(NEWER_PYTHON)/requirements: scripts/requirements-test.txt scripts/requirements-build.txt | tools-wheel
+	python=$$(scripts/find-python build/wheels/debian-13) && "$$python" -m venv --without-pip $(@D)
+	$(NEWER_PIP) install $(addprefix -r ,$^)
+	@touch $@
+
+$(NEWER_PYTHON)/has-poolkv: $(WHEEL_SOURCES) $(NEWER_PYTHON)/requirements
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(NEWER_PIP) install --no-deps --force-reinstall \
+	  --no-build-isolation --config-settings build-dir=$(@D)/build \
 	  --config-settings cmake.define.POOLKV_CLIENT_ONLY=true .
 	@touch $@
 
