@@ -15,7 +15,6 @@ from vllm import ModelRegistry, _custom_ops
 from vllm.config import KVEventsConfig
 
 from engines import PATIENT
-from known_bugs import known_bug, promise
 from poolkv.integrations import _code
 from poolkv.integrations.vllm.weights import facts
 
@@ -116,14 +115,13 @@ def test_a_hook_on_all_layers_parts_engines(start):
         assert start(3).run(TOKENS) == 0
 
 
-@known_bug("K12")
-def test_a_patch_of_a_constant_parts_engines(start, monkeypatch):
+def test_only_a_namespace_parts_an_engine_whose_constant_is_patched(start, monkeypatch):
+    """A limit: no key covers what a program does to its own data."""
     start(0).run(TOKENS)
     activations = "vllm.model_executor.layers.activation._ACTIVATION_REGISTRY"
     monkeypatch.setattr(activations, {"silu": abs})
-    hit = start(3).run(TOKENS)
-    with promise():
-        assert hit == 0
+    assert start(3).run(TOKENS) == ALL
+    assert start(3, settings=PATIENT | {"namespace": "patched"}).run(TOKENS) == 0
 
 
 def test_a_worker_of_another_class_parts_engines(start):
