@@ -7,7 +7,7 @@ nanobind_add_module(_core STABLE_ABI NOMINSIZE NB_SUPPRESS_WARNINGS
   binding/arguments.cc binding/borrowing.cc binding/calls.cc binding/client.cc binding/dlpack.cc
   binding/errors.cc binding/keyed_sums.cc binding/memory.cc binding/memoryviews.cc binding/module.cc
   binding/queue.cc binding/slot.cc binding/stream.cc binding/waiting.cc binding/guarded_view.cc
-  binding/spare_buffers.cc)
+  binding/copies.cc binding/recycling.cc binding/spare_buffers.cc)
 target_include_directories(_core PRIVATE . ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(_core PRIVATE POOLKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(_core PRIVATE poolkv_client_static)

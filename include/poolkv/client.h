@@ -112,6 +112,11 @@ class POOLKV_API Client {
                                                            Timeout timeout = kDefaultTimeout);
   Result<std::vector<size_t>> restore_into(Keys keys, std::span<const Scatter> buffers,
                                            Timeout timeout = kDefaultTimeout);
+  // The same for a caller that does not know the values' sizes.
+  std::vector<Result<std::optional<size_t>>> get_many_into(Keys keys, const BuffersFor& buffers_for,
+                                                           Timeout timeout = kDefaultTimeout);
+  Result<std::vector<size_t>> restore_into(Keys keys, const BuffersFor& buffers_for,
+                                           Timeout timeout = kDefaultTimeout);
 
   Result<std::optional<Placement>> where(Key key, Timeout timeout = kDefaultTimeout);
   // The name that `poolkv events` gives this key.

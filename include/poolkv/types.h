@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -25,6 +26,9 @@ using Timeout = std::chrono::nanoseconds;
 // One value, as pieces of the caller's memory in order.
 using Gather = std::vector<ByteSpan>;
 using Scatter = std::vector<MutableByteSpan>;
+// Gives the buffers for the value of key `index` once its size is known, on the call's own thread.
+// It may be asked again, and must then give the same for the same size. All must outlast the call.
+using BuffersFor = std::function<Result<Scatter>(size_t index, size_t size)>;
 
 inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxNameBytes = 1000;  // For a key that is to be tagged.

@@ -21,10 +21,6 @@ class Call {
   // Gives the caller's buffers back, and makes the result a Python object.
   virtual void settle() = 0;
 
-  void keep_with_buffers(nb::object object) {
-    loans_.push_back(std::make_shared<nb::object>(std::move(object)));
-  }
-
   // Once it can no longer touch them.
   void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/copies.h"
 #include "binding/memoryviews.h"
 #include "binding/slot.h"
 #include "binding/spare_buffers.h"
@@ -38,23 +39,49 @@ nb::object looking_up(Calls& self, nb::handle keys, Seconds seconds, bool exact)
   return self.call(to_timeout(seconds), std::move(work));
 }
 
-template <auto method>
-nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
+template <auto read>
+nb::object with_copies(Calls& self, nb::handle keys, Seconds seconds) {
+  auto work = [list = KeyList(keys)](Client& client, Timeout timeout) {
+    return read(client, list.keys(), timeout);
+  };
+  return self.call(to_timeout(seconds), std::move(work));
+}
+
+// `instead` names the call that does the same and borrows nothing.
+template <class Read>
+nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds,
+                        const std::string& instead, Read read) {
+  if (!self.may_borrow()) {
+    raise_invalid(
+        "a call that can be awaited cannot borrow your buffers; use `copies = await queue." +
+        instead + "(keys)`, or poll a `store.queue(polled=True)`");
+  }
   KeyList list(keys);
   Loans loans;
   auto lent = borrow_values<MutableByteSpan>(buffers, list, "buffers", loans);
-  auto work = [list = std::move(list), lent = std::move(lent)](Client& client, Timeout timeout) {
-    return (client.*method)(list.keys(), lent, timeout);
+  auto work = [list = std::move(list), lent = std::move(lent), read](Client& client,
+                                                                     Timeout timeout) {
+    return read(client, list.keys(), lent, timeout);
   };
-  nb::object call = self.call(to_timeout(seconds), std::move(work), std::move(loans));
-  self.end_with_its_tasks(call);
-  return call;
+  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
+}
+
+nb::object restore_into(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
+  return with_buffers(
+      self, keys, buffers, seconds, "restore_copies",
+      [](Client& client, const auto&... all) { return client.restore_into(all...); });
+}
+
+nb::object get_many_into(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
+  return with_buffers(
+      self, keys, buffers, seconds, "get_many_copies",
+      [](Client& client, const auto&... all) { return client.get_many_into(all...); });
 }
 
 std::optional<BufferList<ByteSpan>> take_values(const Calls& self, nb::handle values,
                                                 const KeyList& keys, const char* argument,
                                                 Loans& loans, Timeout& timeout) {
-  if (self.may_miss_cancellation()) {
+  if (!self.may_borrow()) {
     return copy_values(values, keys, argument, loans, timeout);
   }
   return borrow_values<ByteSpan>(values, keys, argument, loans);
@@ -154,7 +181,8 @@ nb::object commit_many(Calls& self, nb::handle slots, bool pin, bool if_absent, 
   // What can raise comes before the slots are taken.
   const Timeout timeout = to_timeout(seconds);
   self.client();
-  auto work = [commit = Commit(slots), pin, if_absent](Client& client, Timeout left) mutable {
+  auto work = [commit = Commit(slots, self.may_borrow()), pin, if_absent](Client& client,
+                                                                          Timeout left) mutable {
     return commit.run(client, {pin, if_absent}, left);
   };
   return self.call(timeout, std::move(work));
@@ -223,9 +251,11 @@ Unless `exact`, it ends at a block that is being evicted or replaced, as a resto
 never waits for an owner that has failed.)");
   calls.def("restore", &with_keys<&Client::restore>, "keys"_a, timeout_argument(),
             "Views of the longest saved prefix, or as much as came in time and fits the budget.");
-  calls.def("restore_into", &with_buffers<&Client::restore_into>, "keys"_a, "buffers"_a,
-            timeout_argument(),
-            "Copies the longest saved prefix to `buffers`, and gives its blocks' sizes.");
+  calls.def("restore_into", &restore_into, "keys"_a, "buffers"_a, timeout_argument(),
+            "Copies the longest saved prefix to `buffers`, and gives its blocks' sizes. It cannot "
+            "be awaited.");
+  calls.def("restore_copies", &with_copies<&restore_copies>, "keys"_a, timeout_argument(),
+            "Copies of the longest saved prefix, or of as much as came in time.");
   for (const char* name : {"save", "save_from"}) {
     calls.def(name, &save, "keys"_a, "blocks"_a, timeout_argument(), nb::kw_only(),
               "patience"_a = nb::none(),
@@ -254,9 +284,11 @@ room brings less.)");
 void bind_batches(nb::class_<Calls>& calls) {
   calls.def("get_many", &with_keys<&Client::get_many>, "keys"_a, timeout_argument(),
             "A View, None or an Error for each key.");
-  calls.def("get_many_into", &with_buffers<&Client::get_many_into>, "keys"_a, "buffers"_a,
-            timeout_argument(),
-            "Copies values to `buffers`. The value's size, None or an Error for each key.");
+  calls.def("get_many_into", &get_many_into, "keys"_a, "buffers"_a, timeout_argument(),
+            "Copies values to `buffers`. The value's size, None or an Error for each key. It "
+            "cannot be awaited.");
+  calls.def("get_many_copies", &with_copies<&get_many_copies>, "keys"_a, timeout_argument(),
+            "A Copy, None or an Error for each key.");
   calls.def("contains_many", &looking_up<&Client::contains_many>, "keys"_a, timeout_argument(),
             "exact"_a = true,
             "True, False or an Error for each key. Moves no bytes. See `match` for `exact`.");
@@ -294,8 +326,9 @@ void bind_calls(nb::module_& module) {
   bind_routing(calls);
   bind_batches(calls);
   calls.def("limits", &limits, timeout_argument(), "The Limits of the cluster and of this owner.");
-  calls.def("close", &Calls::close,
-            "Views and slots stay valid. A Queue interrupts its calls, and waits for them.");
+  calls.def(
+      "close", &Calls::close,
+      "Views, slots and copies stay valid. A Queue interrupts its calls, and waits for them.");
   bind_context_manager(calls, &Calls::close);
   module.def("tag_index", &tag_index, "index"_a,
              "Which block of a chain gives its name as the tag of block `index`.");

@@ -24,10 +24,9 @@ class Calls {
   // Raises once this is closed.
   Client& client();
 
-  // Whether the caller may see a cancellation of which a call that is made now would not hear.
-  virtual bool may_miss_cancellation() const { return false; }
-  // For a read that has just been made, and that would otherwise go on filling its buffers.
-  virtual void end_with_its_tasks(nb::handle /*pending*/) {}
+  // Whether a call may go on using its caller's memory once it has been made. One that can be
+  // awaited may not, since its caller can stop waiting without the call's ever hearing of that.
+  virtual bool may_borrow() const { return true; }
 
  private:
   virtual nb::object start(std::shared_ptr<Call> call, Timeout timeout) = 0;

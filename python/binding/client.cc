@@ -67,8 +67,13 @@ It is thread-safe, and survives a restart of the owner. A forked child must conn
 Release each view when you are done with it. The timeout is for the whole stream.)")
       .def(
           "queue",
-          [](PyClient& self, size_t max_threads) { return open_queue(self.client(), max_threads); },
-          "max_threads"_a = 64, "A Queue: the same operations, without blocking.");
+          [](PyClient& self, size_t max_threads, bool polled) {
+            return open_queue(self.client(), max_threads, polled);
+          },
+          "max_threads"_a = 64, nb::kw_only(), "polled"_a = false,
+          R"(A Queue: the same operations, without blocking.
+
+The calls of one that is `polled` borrow your buffers, and so cannot be awaited.)");
 
   module.def("connect", &connect, "socket_path"_a = nb::none(), timeout_argument(), nb::kw_only(),
              "namespace"_a = "",

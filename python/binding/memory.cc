@@ -50,17 +50,19 @@ nb::object to_array(ByteSpan bytes, nb::handle owner) {
 const std::shared_ptr<void>& Memory::lease() const {
   was_used_ = true;
   if (!lease_) {
-    raise_invalid(writable_ ? "this slot was committed or aborted; reserve another"
-                            : "this view was released; get the key again");
+    raise_invalid(kind_ == Kind::kSlot   ? "this slot was committed or aborted; reserve another"
+                  : kind_ == Kind::kView ? "this view was released; get the key again"
+                                         : "this copy was released; get the key again");
   }
   if (!fork_guard_.is_this_process()) {
-    raise_invalid("a forked child cannot use its parent's views and slots; connect again in it");
+    raise_invalid(
+        "a forked child cannot use its parent's views, slots and copies; connect again in it");
   }
   return lease_;
 }
 
 nb::object Memory::share() const {
-  return nb::cast(Memory(lease(), bytes_, writable_));
+  return nb::cast(Memory(kind_, lease(), bytes_));
 }
 
 void Memory::release() {
@@ -75,7 +77,7 @@ ByteSpan Memory::bytes_for_a_stranger(int flags) {
   if (bytes_.empty()) {
     return bytes_;
   }
-  const bool may_fault = asks_only_to_read(flags) && !writable_ && !kept_for_consumers_;
+  const bool may_fault = asks_only_to_read(flags) && !is_writable() && !kept_for_consumers_;
   if (may_fault && (guarded_view_ || open_guarded_view())) {
     return guarded_view_->bytes();
   }
@@ -100,7 +102,7 @@ void Memory::lend(Py_buffer* buffer, int flags) {
   const ByteSpan bytes = is_known ? bytes_ : bytes_for_a_stranger(flags);
   // torch.frombuffer releases the buffer at once and keeps only `buffer->obj`: hence a share.
   if (PyBuffer_FillInfo(buffer, share().ptr(), const_cast<std::byte*>(bytes.data()),
-                        static_cast<Py_ssize_t>(bytes.size()), writable_ ? 0 : 1, flags) != 0) {
+                        static_cast<Py_ssize_t>(bytes.size()), is_writable() ? 0 : 1, flags) != 0) {
     throw nb::python_error();
   }
   buffer->internal = holder;
@@ -117,7 +119,7 @@ nb::bytes Memory::to_bytes() const {
 
 nb::object Memory::to_dlpack(const nb::kwargs& options) const {
   const nb::object array =
-      writable_ ? to_array<uint8_t>(bytes_, share()) : to_array<const uint8_t>(bytes_, share());
+      is_writable() ? to_array<uint8_t>(bytes_, share()) : to_array<const uint8_t>(bytes_, share());
   return array.attr("__dlpack__")(**options);
 }
 
@@ -131,7 +133,7 @@ PyView::~PyView() {
 void bind_memory(nb::module_& module) {
   check_memoryviews();
   nb::class_<Memory>(module, "Memory",
-                     "The bytes of a view or a slot, for the buffer protocol and DLPack.",
+                     "The bytes of a view, a slot or a copy, for the buffer protocol and DLPack.",
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)
       .def("__bool__", [](const Memory&) { return true; })  // An empty value is still a hit.

@@ -10,7 +10,8 @@ namespace poolkv::python {
 
 namespace nb = nanobind;
 
-// A view's or a slot's bytes as Python sees them, with a share of the lease that keeps them there.
+// The bytes of a view, a slot or a copy as Python sees them, with a share of the lease that keeps
+// them there.
 //
 // Every memoryview, array or tensor made from a Memory refers to a copy of it. So the lease ends
 // only with the last of them, and none can be left on recycled bytes.
@@ -31,8 +32,10 @@ class Memory {
   nb::bytes to_bytes() const;
 
  protected:
-  Memory(std::shared_ptr<void> lease, ByteSpan bytes, bool writable)
-      : lease_(std::move(lease)), bytes_(bytes), writable_(writable) {}
+  enum class Kind { kView, kSlot, kCopy };
+
+  Memory(Kind kind, std::shared_ptr<void> lease, ByteSpan bytes)
+      : lease_(std::move(lease)), bytes_(bytes), kind_(kind) {}
 
   // Raises if it was released, or if this is a forked child.
   const std::shared_ptr<void>& lease() const;
@@ -40,6 +43,7 @@ class Memory {
   bool was_used() const { return was_used_; }
 
  private:
+  bool is_writable() const { return kind_ != Kind::kView; }
   nb::object share() const;
   ByteSpan bytes_for_a_stranger(int flags);
   bool open_guarded_view();
@@ -48,7 +52,7 @@ class Memory {
   std::shared_ptr<void> kept_for_consumers_;   // Lasts as long as this object.
   std::shared_ptr<GuardedView> guarded_view_;  // So does this, but it closes when `lease_` ends.
   ByteSpan bytes_;
-  bool writable_;
+  Kind kind_;
   mutable bool was_used_ = false;
   client::ForkGuard fork_guard_;
 };
@@ -70,7 +74,7 @@ class PyView : public Memory {
 
  private:
   explicit PyView(const std::shared_ptr<View>& view)
-      : Memory(view, view->bytes(), /*writable=*/false), was_local_(view->was_local()) {}
+      : Memory(Kind::kView, view, view->bytes()), was_local_(view->was_local()) {}
 
   bool was_local_;
   std::shared_ptr<Fate> fate_;

@@ -106,11 +106,10 @@ void KeptLeases::sweep() {
 }
 
 bool KeptLeases::end_unused() {
-  std::vector<std::shared_ptr<void>> unused;
   const std::lock_guard lock(mutex_);
   for (Kept& each : kept_) {
-    if (each.lease && each.is_unused()) {
-      unused.push_back(std::move(each.lease));
+    if (each.is_unused()) {
+      each.lease.reset();  // Under the lock, so that no unused share is left after a sweep.
     }
   }
   has_thread_ = std::ranges::any_of(kept_, [](const Kept& each) { return each.lease != nullptr; });

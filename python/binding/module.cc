@@ -1,5 +1,6 @@
 #include "binding/calls.h"
 #include "binding/client.h"
+#include "binding/copies.h"
 #include "binding/keyed_sums.h"
 #include "binding/queue.h"
 #include "binding/slot.h"
@@ -12,6 +13,7 @@ NB_MODULE(_core, module) {
   nb::set_leak_warnings(false);
 
   bind_memory(module);
+  bind_copy(module);
   bind_slot(module);
   bind_calls(module);
   bind_stream(module);

@@ -15,6 +15,7 @@
 namespace poolkv::python {
 namespace {
 
+// Importing it takes tens of milliseconds, so only what needs asyncio asks for it.
 nb::module_ asyncio_support() {
   return nb::module_::import_("poolkv._asyncio");
 }
@@ -28,7 +29,8 @@ struct PyPending {
 // The queue's threads never take the GIL, so a busy interpreter does not slow the calls down.
 class PyQueue final : public Calls {
  public:
-  PyQueue(Client client, Queue queue) : Calls(std::move(client)), queue_(std::move(queue)) {}
+  PyQueue(Client client, Queue queue, bool is_polled)
+      : Calls(std::move(client)), is_polled_(is_polled), queue_(std::move(queue)) {}
 
   ~PyQueue() override {
     if (!fork_guard_.is_this_process()) {
@@ -36,10 +38,14 @@ class PyQueue final : public Calls {
     }
   }
 
+  bool is_polled() const { return is_polled_; }
+  bool may_borrow() const override { return is_polled_; }
+
   int fileno() { return queue().fd(); }
 
   // In one step, since another thread may close the queue. None once one has begun to.
   nb::object duplicate_fileno() {
+    was_watched_ = true;
     if (!queue_ && fork_guard_.is_this_process()) {
       return nb::none();
     }
@@ -91,7 +97,9 @@ class PyQueue final : public Calls {
     for (const auto& [ticket, call] : running) {
       call->settle();
     }
-    asyncio_support().attr("on_closed")(nb::find(this));
+    if (was_watched_) {
+      asyncio_support().attr("on_closed")(nb::find(this));
+    }
   }
 
  private:
@@ -116,17 +124,8 @@ class PyQueue final : public Calls {
     return nb::cast(PyPending{nb::find(this), ticket, std::move(call)});
   }
 
-  void end_with_its_tasks(nb::handle pending) override {
-    if (may_miss_cancellation()) {
-      nb::cast<PyPending&>(pending).call->keep_with_buffers(
-          asyncio_support().attr("on_read_made")(pending));
-    }
-  }
-
-  bool may_miss_cancellation() const override {
-    return !nb::module_::import_("asyncio").attr("_get_running_loop")().is_none();
-  }
-
+  const bool is_polled_;
+  bool was_watched_ = false;  // By an event loop.
   client::ForkGuard fork_guard_;
   Running running_;
   std::optional<Queue> queue_;  // Destroyed first, which waits for the calls.
@@ -143,11 +142,45 @@ void interrupt(const PyPending& pending) {
   nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket);
 }
 
+bool is_polled(const PyPending& pending) {
+  return nb::cast<PyQueue&>(pending.queue).is_polled();
+}
+
+[[noreturn]] void refuse_to_await() {
+  raise_invalid(
+      "the calls of a polled queue borrow your buffers, and cannot be awaited; await those of a "
+      "plain `store.queue()`, such as `restore_copies`");
+}
+
+// For a call that is being awaited. One that may not be ends first, which gives its buffers back.
+nb::module_ asyncio_support_for(nb::handle pending) {
+  if (const auto& call = nb::cast<PyPending&>(pending); is_polled(call)) {
+    interrupt(call);
+    refuse_to_await();
+  }
+  return asyncio_support();
+}
+
+nb::object open_awaited_stream(PyQueue& queue, nb::handle keys, Seconds seconds) {
+  if (queue.is_polled()) {
+    refuse_to_await();
+  }
+  return asyncio_support().attr("blocks_of")(open_stream(queue, keys, seconds));
+}
+
+void close_call(nb::pointer_and_handle<PyPending> pending) {
+  if (is_polled(*pending.p)) {
+    interrupt(*pending.p);
+  } else {
+    asyncio_support().attr("abandon")(pending.h);
+  }
+}
+
 }  // namespace
 
-nb::object open_queue(Client client, size_t max_threads) {
-  auto queue =
-      std::make_unique<PyQueue>(std::move(client), value_or_raise(Queue::open(max_threads)));
+nb::object open_queue(Client client, size_t max_threads, bool is_polled) {
+  auto queue = std::make_unique<PyQueue>(std::move(client),
+                                         value_or_raise(Queue::open(max_threads)), is_polled);
   return nb::cast(queue.release(), nb::rv_policy::take_ownership);
 }
 
@@ -155,17 +188,13 @@ void bind_queue(nb::module_& module) {
   nb::class_<PyQueue, Calls>(module, "Queue", nb::is_weak_referenceable(),
                              R"(A Client's operations, each giving a Pending at once.
 
-Either await the Pendings, or poll `fileno()` and call `drain()`. Leave a call's buffers alone until
-it is done.)")
-      .def(
-          "restore_stream",
-          [](PyQueue& self, nb::handle keys, Seconds seconds) {
-            return asyncio_support().attr("blocks_of")(open_stream(self, keys, seconds));
-          },
-          nb::arg("keys"), timeout_argument(), "The same as a Client's, for `async for`.")
+Either await the Pendings, or poll `fileno()` and call `drain()`. No call touches your memory once it
+has been made, unless the queue is `polled`. Then leave a call's buffers alone until it is done.)")
+      .def_prop_ro("polled", &PyQueue::is_polled)
+      .def("restore_stream", &open_awaited_stream, nb::arg("keys"), timeout_argument(),
+           "The same as a Client's, for `async for`.")
       .def("fileno", &PyQueue::fileno, "Readable while `drain` has something to give.")
       .def("_duplicate_fileno", &PyQueue::duplicate_fileno)
-      .def("_interrupt", &PyQueue::interrupt, nb::arg("ticket"))
       .def("drain", &PyQueue::drain,
            "The tickets of the calls that have completed since the last time. Never waits.");
 
@@ -180,16 +209,19 @@ it is done.)")
       .def("interrupt", &interrupt,
            "Makes the call end soon, as if its time had run out. Its buffers are yours at once.")
       .def("__await__",
-           [](nb::handle self) { return asyncio_support().attr("wait")(self).attr("__await__")(); })
+           [](nb::handle self) {
+             return asyncio_support_for(self).attr("wait")(self).attr("__await__")();
+           })
       // With these it is a coroutine, so a task that is cancelled before it starts tells it so.
       .def(
-          "send", [](nb::handle self, nb::handle) { return asyncio_support().attr("send")(self); },
+          "send",
+          [](nb::handle self, nb::handle) { return asyncio_support_for(self).attr("send")(self); },
           nb::arg().none())
       .def("throw",
            [](nb::handle self, const nb::args& exception) {
-             return asyncio_support().attr("throw")(self, *exception);
+             return asyncio_support_for(self).attr("throw")(self, *exception);
            })
-      .def("close", [](nb::handle self) { asyncio_support().attr("abandon")(self); });
+      .def("close", &close_call);
 }
 
 }  // namespace poolkv::python

@@ -5,7 +5,7 @@
 
 namespace poolkv::python {
 
-nanobind::object open_queue(Client client, size_t max_threads);
+nanobind::object open_queue(Client client, size_t max_threads, bool is_polled);
 
 void bind_queue(nanobind::module_& module);
 

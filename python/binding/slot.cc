@@ -4,6 +4,7 @@
 
 #include "binding/arguments.h"
 #include "binding/errors.h"
+#include "binding/memoryviews.h"
 #include "binding/waiting.h"
 
 namespace poolkv::python {
@@ -14,7 +15,7 @@ using namespace nb::literals;
 void commit_one(nb::pointer_and_handle<PySlot> self, bool pin, bool if_absent, Seconds seconds) {
   const Timeout timeout = to_timeout(seconds);
   Client client = self.p->reservation()->client;
-  Commit commit(nb::make_tuple(self.h));
+  Commit commit(nb::make_tuple(self.h), /*may_borrow=*/true);
   Result<> result;
   wait_without_gil([&] { result = commit.run(client, {pin, if_absent}, timeout).front(); });
   value_or_raise(std::move(result));
@@ -22,9 +23,10 @@ void commit_one(nb::pointer_and_handle<PySlot> self, bool pin, bool if_absent, S
 
 }  // namespace
 
-Commit::Commit(nb::handle slots) {
+Commit::Commit(nb::handle slots, bool may_borrow) {
   // All are checked before any is taken, so that a mistake loses nothing.
   const nb::list listed(slots);
+  end_unused_leases();
   std::set<PySlot*> distinct;
   for (const nb::handle slot : listed) {
     if (!nb::isinstance<PySlot>(slot)) {
@@ -32,6 +34,11 @@ Commit::Commit(nb::handle slots) {
     }
     if (!distinct.insert(&nb::cast<PySlot&>(slot)).second) {
       raise_invalid("slots has the same Slot twice; give each once");
+    }
+    if (!may_borrow && nb::cast<PySlot&>(slot).is_referred_to()) {
+      raise_invalid(
+          "a memoryview, array or tensor still refers to this slot, and could change it while its "
+          "commit is awaited; make them from `slot.buffer`, and `del` them first");
     }
     reservations_.push_back(nb::cast<PySlot&>(slot).reservation());
   }

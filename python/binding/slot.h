@@ -20,9 +20,12 @@ class PySlot : public Memory {
     return std::static_pointer_cast<Reservation>(lease());
   }
 
+  // Whether a memoryview, array or tensor has a share of it.
+  bool is_referred_to() const { return lease().use_count() > 1; }
+
  private:
   explicit PySlot(const std::shared_ptr<Reservation>& reservation)
-      : Memory(reservation, reservation->slot.buffer(), /*writable=*/true) {}
+      : Memory(Kind::kSlot, reservation, reservation->slot.buffer()) {}
 };
 
 // Slots taken from Python, to be committed without the GIL.
@@ -31,7 +34,8 @@ class PySlot : public Memory {
 // until that is gone.
 class Commit {
  public:
-  explicit Commit(nb::handle slots);
+  // Unless it `may_borrow`, it raises if something could still write to one of the slots.
+  Commit(nb::handle slots, bool may_borrow);
 
   std::vector<Result<>> run(Client& client, PutOptions options, Timeout timeout);
 

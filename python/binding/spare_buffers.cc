@@ -1,11 +1,10 @@
 #include "binding/spare_buffers.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstring>
 #include <map>
 
+#include "binding/recycling.h"
 #include "binding/waiting.h"
 #include "client/deadline.h"
 
@@ -13,7 +12,7 @@ namespace poolkv::python {
 namespace {
 
 // Memory of a call's own, to work on in place of its caller's. Pieces that overlap there do so
-// here. Only the pages that are written take room.
+// here.
 class SpareBuffers {
  public:
   // Throws std::bad_alloc.
@@ -30,7 +29,7 @@ class SpareBuffers {
   };
 
   std::map<const std::byte*, Run> runs_;  // By where each begins in the caller's memory.
-  std::unique_ptr<std::byte[]> memory_;
+  std::shared_ptr<std::byte> memory_;
 };
 
 SpareBuffers::SpareBuffers(const BufferList<ByteSpan>& lent) {
@@ -49,11 +48,9 @@ SpareBuffers::SpareBuffers(const BufferList<ByteSpan>& lent) {
     run.bytes = std::max<size_t>(run.bytes, piece.data() - start + piece.size());
     total = run.offset + run.bytes;
   }
-  memory_ = std::make_unique_for_overwrite<std::byte[]>(total);
-  constexpr size_t kHugePage = 2 * kMiB;  // Faults on small ones would take longer than the copy.
-  void* begin = memory_.get();
-  if (std::align(kHugePage, kHugePage, begin, total) != nullptr) {
-    madvise(begin, total - total % kHugePage, MADV_HUGEPAGE);
+  memory_ = take_memory(total);
+  if (!memory_) {
+    throw std::bad_alloc();
   }
 }
 
@@ -88,6 +85,7 @@ std::optional<BufferList<ByteSpan>> copy_values(nb::handle values, const KeyList
   client::Deadline deadline(timeout);
   bool is_copied = false;
   wait_without_gil([&] { is_copied = spare->copy_from_lent(deadline); });
+  loans = {spare};
   if (!is_copied) {
     return std::nullopt;
   }
@@ -97,7 +95,6 @@ std::optional<BufferList<ByteSpan>> copy_values(nb::handle values, const KeyList
       piece = spare->in_place_of(piece);
     }
   }
-  loans = {spare};
   return lent;
 }
 

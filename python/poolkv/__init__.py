@@ -12,6 +12,7 @@ which an Error is returned and not raised.
 
 from poolkv._core import (
     Client,
+    Copy,
     Limits,
     Pending,
     Placement,
@@ -27,6 +28,7 @@ from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry
 
 __all__ = [
     "Client",
+    "Copy",
     "Error",
     "InvalidArgument",
     "Limits",

@@ -1,7 +1,7 @@
 """Makes a Pending awaitable, by watching its queue's file descriptor while anything waits.
 
-However a wait is left early, the call gives its buffers back there and then. Nothing is awaited for
-that, since a task that is being cancelled may never get to await again.
+No call that can be awaited has any of its caller's memory, so nothing here has to notice a
+cancellation. A wait that is left early interrupts its call only to spare the work.
 """
 
 from __future__ import annotations
@@ -13,7 +13,6 @@ from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
-from poolkv import _unawaited
 from poolkv._core import Pending, Queue, Stream, View
 from poolkv.errors import InvalidArgument
 
@@ -95,7 +94,6 @@ def _watcher_of(queue: Queue) -> _Watcher:
 
 
 def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
-    _unawaited.on_awaited(pending)
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
     watcher.watch(pending).append(waiter)
@@ -105,15 +103,10 @@ def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
 def abandon(pending: Pending[Any]) -> None:
     pending.interrupt()
     if not pending.done():
-        # So that the views or slots that it still brings are released. Where there is no loop to
-        # do that, the next drain does.
+        # So that the views, slots or copies that it still brings are released. Where there is no
+        # loop to do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
             _watcher_of(pending.queue).watch(pending)
-
-
-def on_read_made(pending: Pending[Any]) -> object:
-    """The read keeps what this returns for as long as it has its buffers."""
-    return _unawaited.on_made(pending, abandon)
 
 
 async def wait(pending: Pending[T]) -> T:

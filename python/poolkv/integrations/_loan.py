@@ -51,7 +51,7 @@ class Loan:
     def call(self, client: poolkv.Client, method: str, /, *args: Any, **kwargs: Any) -> Any:
         """Through a queue, since only that can be made to let go of a call's buffers."""
         if getattr(_of_thread, "client", None) is not client:
-            _of_thread.queue, _of_thread.client = client.queue(max_threads=1), client
+            _of_thread.queue, _of_thread.client = client.queue(1, polled=True), client
         queue = _of_thread.queue
         with self._changed:
             self._check()

@@ -2,11 +2,15 @@
 
 #include <deque>
 #include <map>
+#include <variant>
 
 #include "client/copy/direct_read.h"
 #include "client/read/lookup.h"
 
 namespace poolkv::client {
+
+// The caller's buffers, as a list with an entry for each key, or as a function that makes them.
+using Destination = std::variant<std::span<const Scatter>, const BuffersFor*>;
 
 // Reads values into the caller's buffers, in any order: from views, on links that are lent, or
 // with no lease at all if the caller's views leave no budget for one.
@@ -15,11 +19,10 @@ namespace poolkv::client {
 // does not is made again. Only bytes that match their checksum count as read.
 class Copier {
  public:
-  Copier(Connection& connection, Keys keys, std::span<const Scatter> buffers, Want want,
-         Deadline& deadline)
+  Copier(Connection& connection, Keys keys, Destination destination, Want want, Deadline& deadline)
       : connection_(connection),
         keys_(keys),
-        buffers_(buffers),
+        destination_(destination),
         want_(want),
         deadline_(deadline),
         results_(keys.size()),
@@ -42,6 +45,7 @@ class Copier {
     std::optional<View> view;
     DirectRead::Value* direct = nullptr;
     std::optional<Unleased> unleased;
+    Scatter room;  // Unless direct.
     size_t first_chunk = 0;
     size_t chunks = 0;
 
@@ -62,13 +66,14 @@ class Copier {
   bool plan(Source& source, std::vector<Chunk>& chunks);  // False if it is of no use.
   void fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks);
   void settle(const Source& source, std::span<const Chunk> chunks);
-  Result<Scatter> claim_room(size_t size, const Scatter& buffers);
+  size_t room_for(size_t index) const;  // At most.
+  Result<Scatter> claim_room(size_t index, size_t size);
   bool claim(const Scatter& pieces);
   void release(std::span<const MutableByteSpan> pieces);
 
   Connection& connection_;
   const Keys keys_;
-  const std::span<const Scatter> buffers_;
+  const Destination destination_;
   const Want want_;
   Deadline& deadline_;
   std::vector<std::optional<Result<size_t>>> results_;

@@ -48,6 +48,11 @@ async def cancel_once(condition, *calls) -> None:
             await task
 
 
+def interrupt_once(condition, call: poolkv.Pending) -> None:
+    wait_until(condition, "the owner works on the call")
+    call.interrupt()
+
+
 def is_holding(owner, size: int):
     return lambda: metric(owner, "passing_bytes") == size
 
@@ -69,14 +74,12 @@ def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
             return all(buffer == b"x" * MIB for buffer in buffers[:-1])
         return metric(owner, "cached_bytes") == len(batch) * MIB
 
-    with cluster.connect(0).queue() as queue:
+    with cluster.connect(0).queue(polled=into_buffers) as queue:
         asked = [*batch, stopped]
-        call = (
-            queue.get_many_into(asked, buffers, None)
-            if into_buffers
-            else queue.get_many(asked, None)
-        )
-        asyncio.run(cancel_once(has_fetched_them, call))
+        if into_buffers:
+            interrupt_once(has_fetched_them, queue.get_many_into(asked, buffers, None))
+        else:
+            asyncio.run(cancel_once(has_fetched_them, queue.get_many(asked, None)))
     assert not any(writer.delete_many(batch, timeout=PATIENCE))
     for each in cluster.owners:
         wait_until(is_holding(each, 0), "the deleted blocks are freed")
@@ -91,9 +94,9 @@ def test_a_key_that_waits_holds_up_no_second_try_for_another(halted):
     put_eventually(writer, key, b"new")
     buffers = [bytearray(3), bytearray(3)]
 
-    with reader.queue() as queue:
+    with reader.queue(polled=True) as queue:
         call = queue.get_many_into([key, stopped], buffers, None)
-        asyncio.run(cancel_once(lambda: buffers[0] == b"new", call))
+        interrupt_once(lambda: buffers[0] == b"new", call)
 
 
 def test_a_cancelled_put_gives_its_room_back(halted):

@@ -93,23 +93,45 @@ async def by_interrupt(pending):
 )
 def test_a_cancelled_call_leaves_its_buffers_alone(cluster, store, elsewhere, chain, cancel):
     elsewhere.put(chain[0], b"value")
-    buffers = [bytearray(b"first"), bytearray(b"first")]
+    buffer = bytearray(b"first")
 
     async def cancel_and_reuse(queue):
         # The owner is paused, so neither call can end by itself.
         with cluster.owners[0].paused():
-            calls = [queue.get_many_into(chain[1::-1], [[], buffers[0]], timeout=None)]
-            calls.append(queue.put(chain[1], buffers[1], timeout=None))
-            for pending, buffer in zip(calls, buffers, strict=True):
+            calls = [queue.get_many_copies(chain[1::-1], timeout=None)]
+            calls.append(queue.put(chain[1], buffer, timeout=None))
+            for pending in calls:
                 with suppress(asyncio.CancelledError, TimeoutError):
                     await cancel(pending)
-                buffer[:] = b"reused"  # Python forbids a new length while it is lent.
-        await calls[0]
+            buffer[:] = b"reused"  # Python forbids a new length while it is lent.
+            assert isinstance((await calls[0])[0], poolkv.Retry)
         with pytest.raises(poolkv.Refused):
             await calls[1]
 
     with store.queue() as queue:
         asyncio.run(cancel_and_reuse(queue))
+    assert buffer == b"reused"
+    assert read(elsewhere, chain[1]) is None
+
+
+@pytest.mark.parametrize("end", [poolkv.Pending.interrupt, lambda call: call.close()])
+def test_a_polled_call_that_is_ended_leaves_its_buffers_alone(
+    cluster, store, elsewhere, chain, end
+):
+    elsewhere.put(chain[0], b"value")
+    buffers = [bytearray(b"first"), bytearray(b"first")]
+    with store.queue(polled=True) as queue:
+        with cluster.owners[0].paused():
+            calls = [queue.get_many_into(chain[1::-1], [[], buffers[0]], timeout=None)]
+            calls.append(queue.put(chain[1], buffers[1], timeout=None))
+            for pending, buffer in zip(calls, buffers, strict=True):
+                with pytest.raises(BufferError):
+                    buffer.clear()  # It is lent, and not copied.
+                end(pending)
+                buffer[:] = b"reused"
+        wait_until(lambda: [queue.drain()] and all(call.done() for call in calls), "they end")
+    with pytest.raises(poolkv.Refused):
+        calls[1].result()
     assert buffers == [b"reused"] * 2
     assert read(elsewhere, chain[1]) is None
 
@@ -153,15 +175,13 @@ def test_the_views_of_cancelled_calls_are_released_without_the_collector(start_c
 
 
 def test_a_queue_outlives_a_loop_that_ends_with_calls_under_way(cluster, store, key):
-    buffer = bytearray(8)
     with store.queue() as queue:
 
         async def leave_it_waiting():
-            await started(awaiting(queue.get_many_into([key], [buffer], timeout=None)))
+            await started(awaiting(queue.get_many_copies([key], timeout=None)))
 
         with cluster.owners[0].paused():
             asyncio.run(leave_it_waiting())
-            buffer.clear()
         assert asyncio.run(queue.get(key, timeout=PATIENCE)) is None
 
 
@@ -190,7 +210,7 @@ def test_ctrl_c_interrupts_a_copy(store, key):
 
 def test_a_queue_may_be_closed_while_it_gives_buffers_back(store, chain):
     """By another thread, say, since a tensor lets go of the GIL as it is freed."""
-    queue = store.queue(max_threads=1)
+    queue = store.queue(max_threads=1, polled=True)
 
     class Buffer(bytearray):
         def __del__(self):

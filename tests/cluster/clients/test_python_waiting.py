@@ -146,7 +146,7 @@ def test_cancelling_gives_the_buffers_back(frozen):
     async def cancel():
         with frozen.queue() as queue:
             with pytest.raises(TimeoutError):
-                await asyncio.wait_for(queue.get_many_into(["key"], [buffer], timeout=None), 0.1)
+                await asyncio.wait_for(queue.put("key", buffer, timeout=None), 0.1)
             buffer.clear()  # Which Python forbids while it is lent.
 
     asyncio.run(cancel())

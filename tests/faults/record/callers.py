@@ -16,6 +16,20 @@ def given_up(call: str) -> poolkv.Error:
     return (poolkv.OutcomeUnknown if is_write else poolkv.Retry)("given up")
 
 
+def unpack(result: object, pieces: list[memoryview]) -> object:
+    """Does with a copy what a read into these buffers would have done with its value."""
+    if not isinstance(result, poolkv.Copy):
+        return result
+    left, size = memoryview(result), len(result)
+    result.release()  # The memoryview keeps the bytes.
+    if size > sum(map(len, pieces)):
+        return poolkv.InvalidArgument("it does not fit")
+    for piece in pieces:
+        length = min(len(piece), len(left))
+        piece[:length], left = left[:length], left[length:]
+    return size
+
+
 class Caller:
     def __init__(self, client: poolkv.Client, chance: random.Random):
         self._client, self._random = client, chance
@@ -31,8 +45,8 @@ class Caller:
         """From before a thread has taken the call until a large one is well under way."""
         return 0.00002 * 1000 ** self._random.random()
 
-    def _queue(self) -> poolkv.Queue:
-        return self._client.queue(max_threads=self._random.choice([1, 4]))
+    def _queue(self, polled: bool) -> poolkv.Queue:
+        return self._client.queue(max_threads=self._random.choice([1, 4]), polled=polled)
 
 
 class Polled(Caller):
@@ -40,7 +54,7 @@ class Polled(Caller):
 
     def __init__(self, client: poolkv.Client, chance: random.Random):
         super().__init__(client, chance)
-        self._calls = self._queue()
+        self._calls = self._queue(polled=True)
 
     def _make(self, call: str, *arguments, **options):
         other = self._calls.limits(timeout=options["timeout"])
@@ -61,7 +75,7 @@ class Abandoned(Caller):
     """Ends the call or its whole queue, and takes the buffers back without waiting."""
 
     def _make(self, call: str, *arguments, **options):
-        self._calls = self._queue()  # Kept, since to drop it would close it.
+        self._calls = self._queue(polled=True)  # Kept, since to drop it would close it.
         pending = getattr(self._calls, call)(*arguments, **options)
         select.select([self._calls.fileno()], [], [], self._moment())
         self._random.choice([self._calls.close, pending.interrupt, pending.close])()
@@ -73,7 +87,7 @@ class Awaited(Caller):
 
     def __init__(self, client: poolkv.Client, chance: random.Random):
         super().__init__(client, chance)
-        self._calls, self._loop = self._queue(), asyncio.new_event_loop()
+        self._calls, self._loop = self._queue(polled=False), asyncio.new_event_loop()
 
     def restore_stream(self, *arguments, **options):
         views = self._calls.restore_stream(*arguments, **options)
@@ -82,6 +96,19 @@ class Awaited(Caller):
                 yield view
         finally:
             self._loop.run_until_complete(views.aclose())
+
+    def restore_into(self, keys: list[str], buffers: list, **options) -> list:
+        return [*map(unpack, self._make("restore_copies", keys, **options), buffers)]
+
+    def get_many_into(self, keys: list[str], buffers: list, **options) -> list:
+        return [*map(unpack, self._make("get_many_copies", keys, **options), buffers)]
+
+    def commit_many(self, slots: list[poolkv.Slot], **options) -> list:
+        """Slots that arrays refer to cannot be awaited, and stay fit for a commit that blocks."""
+        try:
+            return self._make("commit_many", slots, **options)
+        except poolkv.InvalidArgument:
+            return self._client.commit_many(slots, **options)
 
     def _make(self, call: str, *arguments, **options):
         return self._run(call, lambda: getattr(self._calls, call)(*arguments, **options))

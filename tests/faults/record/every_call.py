@@ -57,6 +57,7 @@ class EveryCall(Resizer):
         if not self._turns:
             steps = [self.one_key, self.look_up, self.view, self.write, self.delete, self.slots]
             steps += [self.gather, self.scatter, self.scatter, self.stream, self.route, self.clear]
+            steps += [self.copies]
             self._turns = [(caller, step) for caller in self._callers for step in steps]
             self._turns += [(self._client, self.outlive), (self._client, self.fork)]
             self.random.shuffle(self._turns)
@@ -107,6 +108,14 @@ class EveryCall(Resizer):
         for read in (self.store.get, self.store.restore):
             keys = self.batch()
             self.check_views(keys, read(keys))
+
+    def copies(self) -> None:
+        """The second read must not be given the memory that the first one's copies have."""
+        calls = {call: self.batch() for call in ("get_many_copies", "restore_copies")}
+        for keys, results in [
+            (keys, self.store.copies(call, keys)) for call, keys in calls.items()
+        ]:
+            self.check_views(keys, results)
 
     def stream(self):
         keys = self.batch()

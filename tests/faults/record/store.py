@@ -240,6 +240,12 @@ class RecordedStore:
 
         return self._call("get", keys, send, reading)
 
+    def copies(self, call: str, keys: list[str]) -> list[tuple[str, object]]:
+        def send():
+            return getattr(self.client, call)(keys, timeout=self.timeout)
+
+        return self._call("get", keys, send, reading)
+
     def stream(self, keys: list[str], most: int) -> list[tuple[str, object]]:
         """Releases each block as it comes, and drops the stream after `most` of them."""
 

@@ -1,8 +1,6 @@
-"""A cancellation may never reach a call, though the caller sees it and reuses the buffers."""
+"""A cancellation may never reach a call, though the caller sees it and reuses its memory."""
 
 import asyncio
-import gc
-import mmap
 import select
 import time
 from collections import Counter, OrderedDict, deque
@@ -13,8 +11,10 @@ from types import SimpleNamespace
 import pytest
 
 import poolkv
-from harness import MIB, PATIENCE, read, wait_until
-from known_bugs import known_bug, promise
+from harness import KIB, PATIENCE, read, wait_until
+
+# Large enough that the memory of a copy is recycled.
+GIVEN, LATER, VALUE = (word * 4 * KIB for word in (b"given", b"later", b"value"))
 
 
 async def in_turn(calls):
@@ -157,30 +157,75 @@ async def wait_under_a_timeout(make):
     await under_a_timeout(lambda: [asyncio.wait([*map(asyncio.ensure_future, make())])])
 
 
+async def by_forgetting_them(make):
+    async def make_and_forget():
+        make()
+        await asyncio.Event().wait()
+
+    await cancelled_soon(asyncio.create_task(make_and_forget()))
+
+
+async def before_the_loop_has_another_turn(make):
+    tasks = [asyncio.create_task(never_getting_to([call])) for call in make()]
+    await asyncio.sleep(0.01)
+    for task in tasks:
+        task.cancel()
+    for task in tasks:
+        with suppress(asyncio.CancelledError):
+            await task
+
+
+async def beside_a_failure_in_gather(make):
+    async def fail():
+        raise TimeoutError
+
+    await asyncio.gather(in_turn(make()), fail())
+
+
+async def by_leaving_a_generator(make):
+    async def results(calls):
+        yield
+        await in_turn(calls)
+
+    async for _ in results(make()):
+        break
+
+
 async def a_shielded_task_under_a_timeout(make):
     await under_a_timeout(lambda: [asyncio.shield(in_turn(make()))])
 
 
-END_THEM = [
+WAYS = [
     before_a_helper_starts,
     before_helpers_get_to_them,
     under_a_timeout,
     after_a_ctrl_c,
     handed_on_later,
-    beside_an_onlooker,
+    through_an_attribute,
     in_a_bare_task,
     in_a_bare_task_later,
     by_a_create_task_that_was_bound_early,
     in_a_huge_list,
     taken_out_of_a_huge_table,
+    through_a_queue,
+    in_an_eager_task,
+    by_a_cancel_that_was_bound_early,
+    through_an_iterator,
+    returned_by_a_task,
+    beside_an_onlooker,
+    as_completed_under_a_timeout,
+    wait_under_a_timeout,
+    by_forgetting_them,
+    before_the_loop_has_another_turn,
+    beside_a_failure_in_gather,
+    by_leaving_a_generator,
+    a_shielded_task_under_a_timeout,
 ]
-LEAVE_THEM_UNAWAITED = [through_an_attribute, through_a_queue]
-LEAVE_THEIR_TASKS_RUNNING = [as_completed_under_a_timeout, wait_under_a_timeout]
 
 
 @pytest.fixture
 def buffers(key):
-    return {f"{key} {number}": bytearray(b"given") for number in range(3)}
+    return {f"{key} {number}": bytearray(GIVEN) for number in range(3)}
 
 
 async def ended(queue, calls):
@@ -191,7 +236,7 @@ async def ended(queue, calls):
 
 @pytest.fixture
 def cancel_and_reuse(cluster, store, buffers):
-    def run(cancelled, call, tidies_up=True):
+    def run(cancelled, call, tidies_up=True, reuse=buffers.values):
         calls = []
 
         def make():
@@ -202,8 +247,8 @@ def cancel_and_reuse(cluster, store, buffers):
             with cluster.owners[0].paused():  # So that no call can end by itself.
                 with suppress(asyncio.CancelledError, TimeoutError):
                     await cancelled(make)
-                for buffer in buffers.values():
-                    buffer[:] = b"later"
+                for buffer in reuse():
+                    memoryview(buffer)[:] = LATER
             if tidies_up:
                 await asyncio.gather(*calls, return_exceptions=True)
             await ended(queue, calls)
@@ -218,90 +263,70 @@ def cancel_and_reuse(cluster, store, buffers):
     return run
 
 
-def get_behind_a_miss(queue, name, buffer):
+def get_behind_a_miss(queue, name, _buffer):
     """A local hit would not need the owner."""
-    return queue.get_many_into(["absent", name], [[], buffer], timeout=None)
+    return queue.get_many_copies(["absent", name], timeout=None)
+
+
+def restore_before_a_miss(queue, name, _buffer):
+    return queue.restore_copies([name, "absent"], timeout=None)
 
 
 def put(queue, name, buffer):
     return queue.put(name, buffer, timeout=None)
 
 
-@pytest.mark.parametrize("cancelled", END_THEM + LEAVE_THEM_UNAWAITED + LEAVE_THEIR_TASKS_RUNNING)
+def save(queue, name, buffer):
+    return queue.save([name], [[b"", memoryview(buffer).toreadonly()]], timeout=None)
+
+
+@pytest.mark.parametrize("tidies_up", [False, True])
+@pytest.mark.parametrize("write", [put, save])
+@pytest.mark.parametrize("cancelled", WAYS)
 def test_a_write_saves_only_the_bytes_that_it_was_given(
-    elsewhere, buffers, cancel_and_reuse, cancelled
+    elsewhere, buffers, cancel_and_reuse, cancelled, write, tidies_up
 ):
-    for name, call in zip(buffers, cancel_and_reuse(cancelled, put), strict=True):
-        expected = None
-        with suppress(poolkv.Refused):
-            call.result()
-            expected = b"given"
-        assert read(elsewhere, name) == expected
+    for name, call in zip(buffers, cancel_and_reuse(cancelled, write, tidies_up), strict=True):
+        try:
+            (error,) = call.result() or [None]
+        except poolkv.Refused as refusal:
+            error = refusal
+        assert error is None or isinstance(error, poolkv.Refused)
+        assert read(elsewhere, name) == (None if error else GIVEN)
+
+
+@pytest.mark.parametrize("tidies_up", [False, True])
+@pytest.mark.parametrize("get", [get_behind_a_miss, restore_before_a_miss])
+@pytest.mark.parametrize("cancelled", WAYS)
+def test_a_read_leaves_reused_memory_alone(
+    elsewhere, buffers, cancel_and_reuse, cancelled, get, tidies_up
+):
+    """The only memory that a read shares with its caller is that of copies, which is recycled."""
+    assert not any(elsewhere.put_many(buffers, [VALUE] * len(buffers), timeout=PATIENCE))
+    reused = []
+
+    def take_copies():
+        reused.extend(elsewhere.restore_copies([*buffers], PATIENCE))
+        return reused
+
+    for name in buffers:  # They are then local hits there, whichever owner is paused.
+        assert read(elsewhere, name) == VALUE
+    calls = cancel_and_reuse(cancelled, get, tidies_up, take_copies)
+    assert [*map(bytes, reused)] == [LATER] * len(buffers)
+    for call in calls:
+        with suppress(poolkv.Retry):
+            assert all(bytes(each) == VALUE for each in call.result() if type(each) is poolkv.Copy)
 
 
 def test_a_shielded_task_finishes_the_calls_that_it_was_given(store, buffers, cancel_and_reuse):
-    def save(queue, name, buffer):
-        return queue.save([name], [[b"", memoryview(buffer).toreadonly()]], timeout=None)
-
     cancel_and_reuse(a_shielded_task_under_a_timeout, save)
-    assert [read(store, name) for name in buffers] == [b"given"] * len(buffers)
-
-
-@pytest.mark.parametrize(
-    ("cancelled", "tidies_up"),
-    [(each, True) for each in END_THEM]
-    + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
-    + [pytest.param(in_an_eager_task, True, marks=known_bug("K15"))]
-    + [pytest.param(by_a_cancel_that_was_bound_early, False, marks=known_bug(880))]
-    + [pytest.param(through_an_iterator, False, marks=known_bug(881))]
-    + [pytest.param(returned_by_a_task, False, marks=known_bug(881))]
-    + [pytest.param(each, True, marks=known_bug("K15")) for each in LEAVE_THEM_UNAWAITED]
-    + [pytest.param(each, False, marks=known_bug("K15")) for each in LEAVE_THEIR_TASKS_RUNNING],
-)
-def test_a_read_leaves_reused_buffers_alone(
-    elsewhere, buffers, cancel_and_reuse, cancelled, tidies_up
-):
-    assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
-    cancel_and_reuse(cancelled, get_behind_a_miss, tidies_up)
-    with promise():
-        assert [*buffers.values()] == [b"later"] * len(buffers)
-
-
-@pytest.mark.parametrize("is_bound_early", [False, True])
-def test_the_reads_of_tasks_that_are_awaited_in_turn_end_before_the_loop_has_another_turn(
-    cluster, store, elsewhere, buffers, is_bound_early
-):
-    assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
-
-    async def cancel_and_reuse(queue):
-        with cluster.owners[0].paused():
-            calls = [get_behind_a_miss(queue, *item) for item in buffers.items()]
-            tasks = [asyncio.create_task(never_getting_to([call])) for call in calls]
-            early = [task.cancel for task in tasks]  # As for `call_later`.
-            await asyncio.sleep(0.01)
-            for cancel in early if is_bound_early else [task.cancel for task in tasks]:
-                cancel()
-            for task in tasks:
-                with suppress(asyncio.CancelledError):
-                    await task
-            for buffer in buffers.values():
-                buffer[:] = b"later"
-
-        def have_all_ended():
-            queue.drain()
-            return all(call.done() for call in calls)
-
-        wait_until(have_all_ended, "they end")
-
-    with store.queue() as queue:
-        asyncio.run(cancel_and_reuse(queue))
-    assert [*buffers.values()] == [b"later"] * len(buffers)
+    assert [read(store, name) for name in buffers] == [GIVEN] * len(buffers)
 
 
 def test_a_shielded_task_finishes_the_reads_that_it_was_given(elsewhere, buffers, cancel_and_reuse):
-    assert not any(elsewhere.put_many(buffers, [b"value"] * len(buffers), timeout=PATIENCE))
-    cancel_and_reuse(a_shielded_task_under_a_timeout, get_behind_a_miss)
-    assert [*buffers.values()] == [b"value"] * len(buffers)
+    assert not any(elsewhere.put_many(buffers, [VALUE] * len(buffers), timeout=PATIENCE))
+    calls = cancel_and_reuse(a_shielded_task_under_a_timeout, get_behind_a_miss)
+    assert [bytes(call.result()[1]) for call in calls] == [VALUE] * len(buffers)
 
 
 @pytest.mark.parametrize("spare", [asyncio.shield, asyncio.ensure_future])
@@ -318,7 +343,6 @@ def test_a_call_that_another_task_awaits_outlives_a_cancelled_one(cluster, store
     assert read(store, key) == b"given"
 
 
-@known_bug(833)
 def test_a_write_that_a_thread_has_seen_cancelled_saves_no_later_bytes(
     cluster, store, elsewhere, key
 ):
@@ -330,8 +354,7 @@ def test_a_write_that_a_thread_has_seen_cancelled_saves_no_later_bytes(
             assert asyncio.run_coroutine_threadsafe(pending, loop).cancel()
             buffer[:] = b"later"
         finished_unawaited(queue, pending)
-    with promise():
-        assert read(elsewhere, key) in (None, b"given")
+    assert read(elsewhere, key) in (None, b"given")
 
 
 def finished_unawaited(queue, pending):
@@ -384,104 +407,36 @@ async def by_polling(queue, pending):
         by_polling,
     ],
 )
-@pytest.mark.parametrize("method", ["get_many_into", "restore_into"])
-def test_a_read_that_is_taken_late_has_filled_its_buffers_once(store, chain, method, take):
+@pytest.mark.parametrize("method", ["get_many_copies", "restore_copies"])
+def test_a_read_that_is_taken_late_has_its_copies(store, chain, method, take):
     assert not any(store.put_many(chain[:2], [b"first", b"two"], timeout=PATIENCE))
-    memory = memoryview(bytearray(b"." * 16))
 
     async def restore(queue):
-        lent = [[memory[8:11], memory[:0], memory[:4]], memory[4:8], memory[11:]]
-        pending = finished_unawaited(queue, getattr(queue, method)(chain[:3], lent, PATIENCE))
+        pending = finished_unawaited(queue, getattr(queue, method)(chain[:3], PATIENCE))
         await take(queue, pending)
         return pending
 
     with store.queue() as queue:
-        pending = asyncio.run(restore(queue))
-    assert memory == b"st..two.fir....."
-    memory[:] = bytes(16)
-    assert pending.result()[:2] == [5, 3]
-    assert memory == bytes(16)
-
-
-def test_a_read_that_is_taken_late_still_refuses_overlapping_buffers(store, chain):
-    assert not any(store.put_many(chain[:2], [b"first", b"other"], timeout=PATIENCE))
-    memory = memoryview(bytearray(8))
-
-    async def get(queue):
-        lent = [memory[:5], memory[3:]]
-        return await finished_unawaited(queue, queue.get_many_into(chain[:2], lent, PATIENCE))
-
-    with store.queue() as queue:
-        assert {*map(type, asyncio.run(get(queue)))} == {int, poolkv.InvalidArgument}
+        first, second, *_ = asyncio.run(restore(queue)).result()
+    assert (bytes(first), bytes(second)) == (b"first", b"two")
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
 @pytest.mark.parametrize(
     "drop", [poolkv.Pending.interrupt, lambda call: call.close(), lambda call: call.queue.close()]
 )
-def test_a_finished_read_that_is_dropped_keeps_its_result_and_writes_no_more(
-    store, key, drop, is_drained
-):
+def test_a_finished_read_that_is_dropped_keeps_its_result(store, key, drop, is_drained):
     store.put(key, b"value", timeout=PATIENCE)
-    buffer = bytearray(b"given")
 
     async def restore(queue):
-        pending = finished_unawaited(queue, queue.restore_into([key], [buffer], PATIENCE))
+        pending = finished_unawaited(queue, queue.restore_copies([key], PATIENCE))
         if is_drained:
             await ended(queue, [pending])
-        brought, buffer[:] = bytes(buffer), b"later"
         drop(pending)
-        return await pending, brought
+        return await pending
 
     with store.queue() as queue:
-        assert (*asyncio.run(restore(queue)), buffer) == ([5], b"value", b"later")
-
-
-@pytest.mark.parametrize("take", [by_awaiting, by_its_result, by_seeing_it_done, by_polling])
-@pytest.mark.parametrize("cancelled", LEAVE_THEM_UNAWAITED)
-def test_a_finished_read_that_misses_a_cancellation_leaves_reused_buffers_alone(
-    store, key, cancelled, take
-):
-    store.put(key, b"value", timeout=PATIENCE)
-    buffer = bytearray(b"given")
-
-    async def cancel_and_reuse(queue):
-        pending = finished_unawaited(queue, queue.restore_into([key], [buffer], PATIENCE))
-        with suppress(asyncio.CancelledError):
-            await cancelled(lambda: [pending])
-        buffer[:] = b"later"
-        await take(queue, pending)
-
-    with store.queue() as queue:
-        asyncio.run(cancel_and_reuse(queue))
-    assert buffer == b"later"
-
-
-@pytest.mark.parametrize("is_bound_early", [False, True])
-def test_a_read_that_nothing_refers_to_still_ends_with_its_maker(
-    cluster, store, elsewhere, key, is_bound_early
-):
-    elsewhere.put(key, b"value", timeout=PATIENCE)
-    buffer = bytearray(b"given")
-
-    async def read_and_forget(queue):
-        get_behind_a_miss(queue, key, buffer)
-        await asyncio.Event().wait()
-
-    async def cancel_and_reuse(queue):
-        with cluster.owners[0].paused():
-            task = asyncio.create_task(read_and_forget(queue))
-            early = task.cancel
-            await asyncio.sleep(0)
-            (early if is_bound_early else task.cancel)()
-            with suppress(asyncio.CancelledError):
-                await task
-            buffer[:] = b"later"
-        await queue.get("absent", timeout=PATIENCE)  # The only thread is past the read.
-
-    with store.queue(max_threads=1) as queue:
-        asyncio.run(cancel_and_reuse(queue))
-    assert buffer == b"later"
+        assert [*map(bytes, asyncio.run(restore(queue)))] == [b"value"]
 
 
 @pytest.mark.parametrize(
@@ -496,7 +451,7 @@ def test_a_burst_of_calls_does_not_freeze_the_loop(store, key, wrap):
     store.put(key, bytes(100), timeout=PATIENCE)
 
     async def request(queue):
-        await wrap(queue.get_many_into([key], [bytearray(100)], timeout=1))
+        await wrap(queue.get_many_copies([key], timeout=1))
 
     async def burst():
         with store.queue() as queue:
@@ -505,36 +460,6 @@ def test_a_burst_of_calls_does_not_freeze_the_loop(store, key, wrap):
     began = time.thread_time()  # The loop's own work, which a busy machine does not stretch.
     asyncio.run(burst())
     assert time.thread_time() - began < 1, "it has outlasted the calls' timeout"
-
-
-def test_a_huge_table_is_searched_once_and_only_for_a_task_that_has_reads(store, key, monkeypatch):
-    server = SimpleNamespace(table=dict.fromkeys(range(10_000)))
-    searched, get_referents = [], gc.get_referents
-
-    def counting(*carriers):
-        searched.extend(each for each in carriers if each is server.table)
-        return get_referents(*carriers)
-
-    async def share_it():
-        await asyncio.gather(*(asyncio.sleep(0, server.table) for _ in range(100)))
-
-    async def finish(pending, _table):
-        await pending
-
-    async def prefetch(queue):
-        awaited = get_behind_a_miss(queue, key, bytearray(5))
-        await asyncio.gather(asyncio.sleep(0, server.table), awaited)
-        await asyncio.create_task(finish(get_behind_a_miss(queue, key, bytearray(5)), server.table))
-        pending = get_behind_a_miss(queue, key, bytearray(5))
-        await asyncio.create_task(share_it())
-        assert not searched
-        await share_it()
-        assert len(searched) == 1
-        await pending
-
-    monkeypatch.setattr(gc, "get_referents", counting)
-    with store.queue() as queue:
-        asyncio.run(prefetch(queue))
 
 
 def sleeps_by_thread():
@@ -552,7 +477,7 @@ def test_prefetches_cost_no_other_call_its_time(store, key):
 
     async def put_behind_prefetches(queue):
         for _ in range(2000):
-            queue.get_many_into([], [], PATIENCE)  # It has nothing else to wait for.
+            queue.get_many_copies([], PATIENCE)  # It has nothing else to wait for.
         before = sleeps_by_thread()
         assert await queue.put_many([key], [b"value"], timeout=PATIENCE) == [None]
         return sleeps_by_thread() - before
@@ -560,37 +485,3 @@ def test_prefetches_cost_no_other_call_its_time(store, key):
     with store.queue(max_threads=1) as queue:
         sleeps = asyncio.run(put_behind_prefetches(queue))
     assert sum(sleeps[thread] for thread in sleeps.keys() - others) < 1000
-
-
-def resident_bytes():
-    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
-
-
-@known_bug(763)
-def test_saves_of_blocks_that_are_there_take_no_memory(store, chain):
-    blocks = [bytearray(b"x" * MIB) for _ in chain]
-    assert not any(store.save(chain, blocks, PATIENCE))
-
-    async def save_a_shared_prefix(queue):
-        before = resident_bytes()
-        calls = [queue.save(chain, blocks, PATIENCE) for _ in range(64)]
-        grown = resident_bytes() - before
-        await asyncio.gather(*calls)
-        return grown
-
-    with store.queue() as queue:
-        grown = asyncio.run(save_a_shared_prefix(queue))
-    with promise():
-        assert grown < 128 * MIB
-
-
-def test_a_queued_save_copies_no_more_once_its_time_has_run_out(store, key):
-    value = mmap.mmap(-1, 256 * MIB)  # It is shared, so each page that is read becomes resident.
-
-    async def save(queue):
-        before = resident_bytes()
-        (result,) = await queue.save([key], [value], timeout=0)
-        return type(result), resident_bytes() - before < 64 * MIB
-
-    with store.queue() as queue:
-        assert asyncio.run(save(queue)) == (poolkv.Refused, True)
