@@ -119,6 +119,7 @@ Safeguard named(std::string_view name) {
       {"compare-both-crcs", Safeguard::kCompareBothCrcs},
       {"distrust-in-place", Safeguard::kDistrustInPlace},
       {"quarantine-writes", Safeguard::kQuarantineWrites},
+      {"end-at-exec", Safeguard::kEndAtExec},
       {"withhold-leases", Safeguard::kWithholdLeases},
       {"hide-from-older", Safeguard::kHideFromOlder},
       {"decide-before-rising", Safeguard::kDecideBeforeRising},

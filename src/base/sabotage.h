@@ -216,6 +216,8 @@ enum class Safeguard {
   kCompareBothCrcs,   // in both of its halves,
   kDistrustInPlace,   // and trusts no view of a value that was written in place.
   kQuarantineWrites,  // A room that a device may write to outlasts its worker.
+  kEndAtExec,         // Its other leases and its place end with its program, and not only with its
+                      // process.
   kWithholdLeases,    // A copy beside a full budget is leased nothing that the index shows.
   kHideFromOlder,     // A client of release 0.1 takes no hit before it is refused.
   // Upgrades.
