@@ -185,6 +185,14 @@ enum class Safeguard {
   kDoubtRecordsAfterLoss,  // Without masters, no record counts that is older than a death.
   kWriteInLaps,            // What has found no room on that disk is tried again.
   kClaimTwinsAtShutdown,   // A disk that is in doubt holds up no shutdown.
+  // Last copies. Short of force, the root gives up none
+  kGuardRemovals,      // for an order,
+  kGuardLeftDisks,     // or for a successor that leaves a disk behind,
+  kGuardFormerCopies,  // even if it is a former holder's.
+  // The room of pins.
+  kAwaitEveryDebt,  // An heir counts on no shard that has yet to say what it owes.
+  kAgreeToPins,     // Each holder agrees to a pin before it is committed.
+  kLimitPins,       // New pins leave room for those of the largest machine.
   // What stops and repairs may cost the others.
   kExpectStoppedBack,  // An owner that may be restarting crowds no pool with pins that cannot fit.
   kEvictForCopies,     // A stop leaves every value all its copies, even in a full fleet.

@@ -56,6 +56,7 @@ struct Order {
   // its repetition, so none takes effect once a later one for its name has been decided.
   HintSince<Format::k12, LogIndex> given_at;
   HintSince<Format::k12, Time> status_told_at;  // Of the receiver's latest: see kFinishHoldsFor.
+  HintSince<Format::k13, bool> is_forced;       // A removal may end last copies.
 };
 
 inline constexpr std::string_view kOrderOvertaken = "a later order has overtaken this one";

@@ -85,8 +85,9 @@ struct Leading {
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
                               Recover, Reset, CheckIn, QuorumLookup, AskRelayedRoster,
                               SealedRelayedRoster, ProbeChain, NamespaceRequest, ClaimPins>;
-using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
-                                OrderResult, CheckInReply, QuorumAnswer, AskRelayedRoster,
-                                SealedRelayedRoster, ChainProbed, NamespaceReply, PinVerdicts>;
+using FromMaster =
+    std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult,
+                 CheckInReply, QuorumAnswer, AskRelayedRoster, SealedRelayedRoster, ChainProbed,
+                 NamespaceReply, PinVerdicts, RegisterRefused>;
 
 }  // namespace poolkv::protocol

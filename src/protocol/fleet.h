@@ -174,6 +174,14 @@ struct Register {
   OwnerIdentity identity;
   Incarnation replaces{};
   HintSince<Format::k11, PoolId> pool;
+  HintSince<Format::k13, bool> has_no_disk;
+};
+
+// The predecessor's disk may have last copies, which this run would not reclaim. It may ask again.
+struct RegisterRefused {
+  static constexpr Format kSince = Format::k13;
+
+  std::string reason;
 };
 
 struct FleetUpdate {

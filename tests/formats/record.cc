@@ -2,7 +2,7 @@
 #include "base/format_mark.h"
 #include "consensus/storage/label.h"
 #include "format_10.h"
-#include "master/core/quotas/usage_notes.h"
+#include "master/core/notes.h"
 #include "master/core/shard_state/snapshot_pieces.h"
 #include "master/daemon/introduction.h"
 #include "owner/disk/index_format.h"
@@ -50,7 +50,7 @@ void record(Format format) {
     recorder.record<FormatRange>("FormatRange");
     recorder.record<protocol::Lent>("protocol::Lent");
     recorder.record<owner::HeaderSeal>("owner::HeaderSeal");
-    recorder.record<master::UsageNote>("master::UsageNote");
+    recorder.record<master::MasterNote>("master::MasterNote");
     recorder.record<owner::IndexHeader>("owner::IndexHeader");
     recorder.record<owner::StoredRow>("owner::StoredRow");
   }

@@ -33,7 +33,9 @@ void Operator::replace(const MasterProcess& master) {
 void Operator::order(protocol::Action action, const std::string& name, const std::string& address) {
   for (MasterProcess* master : cluster_.masters) {
     if (answers_the_tool(master) && master->status().leads_root) {
-      master->give(protocol::Order{action, name, address, world_.random.next()});
+      protocol::Order order{action, name, address, world_.random.next()};
+      order.is_forced = action == protocol::Action::kRemoveOwner && order.nonce % 4 != 0;
+      master->give(order);
     }
   }
 }

@@ -19,7 +19,7 @@ class Operator {
   // Adds the spare, removes the master, waits for its replicas to move, and forgets it. That one is
   // then the spare. Does nothing without a spare, or while another replacement is under way.
   void replace(const MasterProcess& master);
-  // Once, to whichever master leads the root now, if one does.
+  // Once, to whichever master leads the root now, if one does. Most removals are forced.
   void order(protocol::Action action, const std::string& name, const std::string& address = "");
   // Whom the status says that each master waits for.
   std::vector<admin::RollCall> roll_calls() const;

@@ -322,6 +322,21 @@ void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settin
   world_.log(name() + " is incarnation " + std::to_string(raw(incarnation)));
 }
 
+// Its disk is really gone, so the operator does as the log says.
+void OwnerProcess::on_refused(std::string_view reason) {
+  world_.log(name() + " is refused: " + std::string(reason));
+  after(0ms, [this] {
+    for (MasterProcess* master : cluster_.masters) {
+      if (master->is_running() && !master->is_paused() && master->status().leads_root) {
+        master->give({.action = protocol::Action::kRemoveOwner,
+                      .name = name(),
+                      .nonce = world_.random.next(),
+                      .is_forced = true});
+      }
+    }
+  });
+}
+
 void OwnerProcess::on_fenced() {
   note_fence();
   world_.require(is_astray() || cluster_.oracle.was_removed(member_),

@@ -126,6 +126,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void start_checks(const std::vector<Extent>& extents) override;
   void on_bad_copy(const protocol::Value& value, owner::BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
+  void on_refused(std::string_view reason) override;
   void on_fenced() override;
   void on_fleet_replaced(const protocol::CheckInReply& successor) override;
 

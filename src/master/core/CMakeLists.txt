@@ -3,6 +3,7 @@ add_library(poolkv_master_core STATIC
   membership/absences.cc
   membership/fleet_state.cc
   membership/heirs.cc
+  membership/last_copy_guard.cc
   membership/bootstrap.cc
   membership/relayed_roster.cc
   membership/node_formats.cc
@@ -43,6 +44,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/answers.cc
   shard_leader/shortfall.cc
   shard_leader/zone_spread.cc
+  shard_leader/last_copy_count.cc
   membership/shard_map.cc
   shard_state/shard_snapshot.cc
   shard_state/shard_state.cc

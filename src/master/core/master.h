@@ -91,6 +91,8 @@ class Master : public consensus::Application {
   void subscribe(LinkId link, const protocol::Subscribe& request);
   std::vector<std::string> claimants(Time now) const;
   void count_usage(Time now);
+  void ask_for_last_copies(Time now);
+  LastCopies count_last_copies(const AskLastCopies& question, Time now);
   void follow_shard_map();
 
   std::string name_;

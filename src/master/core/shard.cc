@@ -79,6 +79,15 @@ void Shard::ask_for_count() {
   call_writer();
 }
 
+std::optional<uint64_t> Shard::count_last_copies(const AskLastCopies& question) {
+  if (const auto counted = report()->last_copies; counted && counted->question == question.id) {
+    return counted->values;
+  }
+  backlog_.add_job(question);
+  call_writer();
+  return std::nullopt;
+}
+
 void Shard::clear() {
   follow();
   on_voter_view({});

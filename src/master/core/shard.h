@@ -54,6 +54,8 @@ class Shard : public consensus::StateMachine {
   void add_usage(std::vector<protocol::NamespaceUsage>& sums) const {
     writer_.add_counted_usage(sums);
   }
+  // Only while it leads. Nothing until the writer has counted them, so ask again.
+  std::optional<uint64_t> count_last_copies(const AskLastCopies& question);
   uint64_t events() const { return writer_.events(); }
   // Makes it as new. It is never destroyed instead, since a link thread may have just found it.
   void clear();

@@ -47,6 +47,9 @@ class Host {
   virtual void on_pool_dropped(std::string_view /*reason*/) {}
   virtual void on_disk_dropped(std::string_view /*reason*/) {}  // Or those of a disk.
 
+  // For that too: why the root does not let this run join yet.
+  virtual void on_refused(std::string_view /*reason*/) {}
+
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
   // Before the core first uses anything of that format. Older programs are of no use any more.

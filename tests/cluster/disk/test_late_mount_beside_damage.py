@@ -22,7 +22,7 @@ def test_a_late_mount_saves_a_value_whose_other_copy_is_damaged(start_cluster):
 
     boot([late])
     time.sleep(9)  # Twice as long as it takes until the bare folder is used.
-    wait_until(lambda: "--fresh): o0" in str(fleet.status()["problems"]), "the status names it")
+    wait_until(lambda: "--force`): o0" in str(fleet.status()["problems"]), "the status names it")
     late.stop_for_restart()
     shutil.rmtree(late.disk)
     drive.rename(late.disk)

@@ -75,7 +75,10 @@ def test_disks_that_were_closed_keep_a_backup_of_the_masters_from_electing(fleet
     assert_none_elects(master)
 
     for owner in fleet.owners:
-        owner.restart()  # With --fresh, which drops the bytes with the objection.
+        owner.restart()  # With --fresh, which drops the objection.
+    wait_until(master.is_ready, "the backup passes its roll call")
+    for owner in fleet.owners:
+        fleet.tool("remove", "--force", owner.name)  # Only now are the disks erased.
     assert contents(fleet.owners[0], KEYS) == dict.fromkeys(KEYS)
 
 
@@ -128,12 +131,13 @@ def test_old_disks_give_only_what_the_masters_still_name(fleet: Cluster) -> None
     shut_down(fleet.owners)
     restore([owner.disk for owner in fleet.owners])
     boot(fleet.owners)
-    wait_until(lambda: "--fresh): o0, o1" in str(fleet.status()["problems"]), "both are named")
+    wait_until(lambda: "--force`): o0, o1" in str(fleet.status()["problems"]), "both are named")
     with fleet.owners[0].connect() as store, pytest.raises(poolkv.Retry):
         store.get("overwritten", timeout=2)  # The disks that have its value may yet be mounted.
     assert contents(fleet.owners[0], ["deleted"]) == {"deleted": None}
     for owner in fleet.owners:
         owner.crash()
+        fleet.tool("remove", "--force", owner.name)
         owner.restart([*owner.argv, "--fresh"])
     assert contents(fleet.owners[0], KEYS) == dict.fromkeys(KEYS)
 

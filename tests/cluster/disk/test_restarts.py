@@ -92,7 +92,7 @@ def test_pins_outlive_machines_that_never_come_back(start_cluster: Start) -> Non
     holders = fleet.connect(0).where("pin/0").owners
     shut_down([owner for owner in fleet.owners if owner.name in holders])
     for name in holders:
-        fleet.tool("remove", name)
+        fleet.tool("remove", "--force", name)
     assert contents(next(filter(Node.is_running, fleet.owners)), PINS) == PINS
 
 
@@ -131,8 +131,7 @@ def test_what_an_operator_has_given_up_stays_gone(start_cluster: Start, why: str
     (owner,) = fleet.owners
     put_all(fleet)
     shut_down([owner])
-    if why == "removed":
-        fleet.tool("remove", owner.name)
+    fleet.tool("remove", "--force", owner.name)
     for flags in (["--fresh"] * (why == "fresh"), []):
         owner.restart(owner.argv + flags)
         fleet.tool("wait", owner.name)

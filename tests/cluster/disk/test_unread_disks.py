@@ -67,7 +67,7 @@ def boot_without_disks(fleet: Cluster) -> None:
     def is_advised() -> bool:
         status = fleet.status()
         are_back = all(owner["incarnation"] > former for owner in status["owners"])
-        return are_back and "--fresh): o0, o1" in str(status["problems"])
+        return are_back and "--force`): o0, o1" in str(status["problems"])
 
     wait_until(is_advised, "the status says whose copies are awaited")
 
@@ -106,6 +106,7 @@ def test_a_fresh_start_ends_the_wait(fleet: Cluster, mistake: Mistake) -> None:
         boot_without_disks(fleet)
         for owner in fleet.owners:
             owner.crash()
+            fleet.tool("remove", "--force", owner.name)
             owner.restart([*owner.argv, "--fresh"])
         fleet.tool("wait")
         assert not any(contents(fleet.owners[1], PINS).values())

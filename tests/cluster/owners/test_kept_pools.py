@@ -229,7 +229,7 @@ def test_a_removed_owners_pool_is_dropped(start):
     owner = cluster.owners[0]
     owner.crash()
     wait_until(lambda: not cluster.status()["healthy"], "it is missed")
-    cluster.tool("remove", owner.name)
+    cluster.tool("remove", "--force", owner.name)
     come_back(owner)
     wait_until(lambda: "dropping the kept pool's values" in owner.log(), "it says so")
     assert None in contents(owner).values()

@@ -496,6 +496,7 @@ void Rig::give(const protocol::Order& order) {
   const LinkId tool{100};
   frontend().on_link_up(tool, protocol::Party::kOperator, "operator", kNewestFormat);
   POOLKV_CHECK(frontend().on_batch(tool, encode(protocol::ToMaster(order)), now_));
+  frontend().on_link_down(tool);
 }
 
 void Rig::start_put(const Digest& key) {

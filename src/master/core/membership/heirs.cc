@@ -30,6 +30,14 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
           .shares_unread = predecessor.pool->shares_unread};
 }
 
+bool leaves_disk_behind(const protocol::Register& successor, const protocol::Member& predecessor) {
+  const KeptPool& pool = *predecessor.pool;
+  const bool has_disk = pool.is_shutting_down ||
+                        (*pool.disk_mark != protocol::DiskMark{} && !pool.unused_disk->is_none);
+  return has_disk && successor.identity.nonce != predecessor.identity.nonce &&
+         (*successor.pool != pool.last_id || *successor.has_no_disk);
+}
+
 bool is_news(const PoolReport& report, const KeptPool& pool) {
   return report.id != pool.id || report.is_restarting != pool.is_restarting ||
          report.is_shutting_down != pool.is_shutting_down ||

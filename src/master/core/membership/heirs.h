@@ -13,6 +13,9 @@ inline constexpr size_t kMostAwaitedRuns = 256;
 // For the run that registers with `pool` in the place of `predecessor`.
 protocol::KeptPool pool_of_successor(const protocol::Member& predecessor, protocol::PoolId pool);
 
+// Whether the predecessor has used a disk, whose copies would end with this registration.
+bool leaves_disk_behind(const protocol::Register& successor, const protocol::Member& predecessor);
+
 bool is_news(const protocol::PoolReport& report, const protocol::KeptPool& pool);
 void take_report(const protocol::PoolReport& report, protocol::KeptPool& pool);
 

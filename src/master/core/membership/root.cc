@@ -170,12 +170,14 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   context_.outbox.send(link, update);
 }
 
-void Root::on_register(const protocol::Register& request) {
+void Root::on_register(LinkId link, const protocol::Register& request, Time now) {
   if (!leader_ || *context_.fleet.facts().format < kOldestPeerFormat) {
     return;
   }
   note_former_fleet(request.identity.name, context_, leader_->proposals);
-  leader_->proposals.add(request);
+  if (!leader_->guard.hold(link, request, now)) {
+    leader_->proposals.add(request);
+  }
 }
 
 // One that needs a change is answered when it comes again.
@@ -230,7 +232,7 @@ void Root::on_relayed_roster(const protocol::SealedRelayedRoster& sealed) {
   }
 }
 
-void Root::on_order(LinkId link, const protocol::Order& order) {
+void Root::on_order(LinkId link, const protocol::Order& order, Time now) {
   const bool awaits_decision = order.action == protocol::Action::kFinishUpgrade && leader_ &&
                                leader_->proposals.format() < kNewestFormat;
   std::string fault = fault_of(order);
@@ -247,7 +249,24 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
   } else if (leader_ && leader_->proposals.format() >= kOldestPeerFormat) {
     // Otherwise the tool sends it again.
     leader_->orders[order.nonce] = link;
-    leader_->proposals.add(order);
+    if (!leader_->guard.hold(link, order, now)) {
+      leader_->proposals.add(order);
+    }
+  }
+}
+
+void Root::carry_out(const LastCopyGuard::Verdict& verdict) {
+  const auto& [link, request, objection] = verdict;
+  const auto* order = std::get_if<protocol::Order>(&request);
+  if (objection.empty()) {
+    std::visit([&](const auto& command) { leader_->proposals.add(command); }, request);
+  } else if (order == nullptr) {
+    context_.outbox.send_if_spoken(link, protocol::RegisterRefused{objection});
+  } else if (leader_->proposals.format() >= RefuseOrder::kSince) {
+    leader_->proposals.add(RefuseOrder{order->nonce, objection});
+  } else {
+    context_.outbox.send(link, protocol::OrderResult{order->nonce, objection});
+    leader_->orders.erase(order->nonce);
   }
 }
 
@@ -274,6 +293,10 @@ void Root::poll(Time now) {
   if (!context_.groups.is_sure_leader(kRootGroup, now) || context_.owners.is_suspect() ||
       now - leader_->reviews.next() > protocol::kSilentAfter / 2) {
     leader_->listening_since = now;
+  }
+  if (const auto verdict =
+          leader_->proposals.are_all_applied() ? leader_->guard.decide(now) : std::nullopt) {
+    carry_out(*verdict);
   }
   if (leader_->reviews.due(now)) {
     review_leaders();

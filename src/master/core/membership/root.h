@@ -5,6 +5,7 @@
 
 #include "base/ticker.h"
 #include "master/core/context.h"
+#include "master/core/membership/last_copy_guard.h"
 #include "master/core/proposals.h"
 #include "master/core/quotas/quota_keeper.h"
 #include "master/core/retention/retention_planner.h"
@@ -25,15 +26,16 @@ class Root : public consensus::StateMachine {
   bool is_finishing_upgrade() const;                          // If so, no node may go back.
   bool has_heard_every_owner() const;                         // As the leader of this term.
   QuotaKeeper* quotas() { return leader_ ? &leader_->quotas : nullptr; }
+  LastCopyGuard* guard() { return leader_ ? &leader_->guard : nullptr; }
   // Whether the masters or the shard map have changed since the last call.
   bool take_masters_changed() { return std::exchange(masters_changed_, false); }
 
   void on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now);
-  void on_register(const protocol::Register& request);
+  void on_register(LinkId link, const protocol::Register& request, Time now);
   void on_namespace_request(LinkId link, const protocol::NamespaceRequest& request, Time now);
   void on_relayed_roster_request(LinkId link, const protocol::AskRelayedRoster& request);
   void on_relayed_roster(const protocol::SealedRelayedRoster& sealed);
-  void on_order(LinkId link, const protocol::Order& order);
+  void on_order(LinkId link, const protocol::Order& order, Time now);
   void poll(Time now);
 
   void on_voter_view(const consensus::VoterView& voter_view) override;
@@ -64,13 +66,15 @@ class Root : public consensus::StateMachine {
         : term(term),
           proposals(context.groups, kRootGroup, format, Salt{context.random.next()}),
           listening_since(now),
-          quotas(context.fleet, now) {}
+          quotas(context.fleet, now),
+          guard(context.fleet, context.random) {}
 
     Term term{};
     Proposals<RootCommand> proposals;
     Time listening_since;  // An outage of the masters is not the owners' silence.
     RetentionPlanner retention{listening_since};
     QuotaKeeper quotas;
+    LastCopyGuard guard;
     absl::btree_map<Incarnation, Watch> watches;
     absl::btree_map<uint64_t, LinkId> orders;          // By nonce.
     absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.
@@ -83,6 +87,7 @@ class Root : public consensus::StateMachine {
   };
 
   bool believes(const RelayedRoster& relayed_roster) const;
+  void carry_out(const LastCopyGuard::Verdict& verdict);
   void review_health(Time now);
   void review_pool(const protocol::Member& member, Watch& watch, Time now);
   void mark_disks();

@@ -50,7 +50,7 @@ UsageCounter::AsOf UsageCounter::ask(const std::map<GroupId, Shard&>& shards,
     here[id] = now;
   }
   if (!elsewhere.shards.empty() && groups.format() >= Format::k11 && questions_.due(now)) {
-    groups.broadcast_note(encode_marked(UsageNote{std::move(elsewhere)}, groups.format()));
+    groups.broadcast_note(encode_marked(MasterNote{std::move(elsewhere)}, groups.format()));
   }
   return here;
 }

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "master/core/notes.h"
 #include "master/core/quotas/fleet_usage.h"
-#include "master/core/quotas/usage_notes.h"
 #include "master/core/shard.h"
 
 namespace poolkv::master {

@@ -1,7 +1,6 @@
 // How the root's leader learns of the usage in the shards that it does not lead.
 #pragma once
 
-#include <variant>
 #include <vector>
 
 #include "base/clock.h"
@@ -9,7 +8,7 @@
 
 namespace poolkv::master {
 
-// To every master. It is repeated, so any may be lost.
+// To every master.
 struct AskUsage {
   Time asked;
   std::vector<GroupId> shards;
@@ -25,7 +24,5 @@ struct ShardsUsage {
   Time asked;
   std::vector<OfShard> shards;
 };
-
-using UsageNote = std::variant<AskUsage, ShardsUsage>;
 
 }  // namespace poolkv::master

@@ -33,7 +33,7 @@ void UsageReporter::poll(Time now) {
   for (auto& [id, by_namespace] : answer_.shards) {
     shards_.at(id).add_usage(by_namespace);
   }
-  Bytes note = encode_marked(UsageNote{std::exchange(answer_, {})}, groups_.format());
+  Bytes note = encode_marked(MasterNote{std::exchange(answer_, {})}, groups_.format());
   rests_until_ = now + std::ssize(note) * kRestPerByte;
   groups_.send_note(asker_, std::move(note));
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "master/core/quotas/usage_notes.h"
+#include "master/core/notes.h"
 #include "master/core/shard.h"
 
 namespace poolkv::master {

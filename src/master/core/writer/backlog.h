@@ -5,6 +5,7 @@
 
 #include "base/spinning_mutex.h"
 #include "consensus/snapshot/deferred_snapshot.h"
+#include "master/core/notes.h"
 
 namespace poolkv::master {
 
@@ -30,7 +31,7 @@ class Backlog {
 
   // The writer heeds a note as soon as it has it, and does a job only after all earlier ones.
   using Note = std::variant<Appended, Truncated, consensus::VoterView>;
-  using Job = std::variant<Committed, Follow, Report, Count, Freeze>;
+  using Job = std::variant<Committed, Follow, Report, Count, AskLastCopies, Freeze>;
 
   void add_note(Note note);
   void add_job(Job job);

@@ -11,6 +11,7 @@ struct ShardReport {
   protocol::ShardStatus status;  // But for what consensus knows.
   std::vector<std::pair<Incarnation, uint64_t>> copies;
   std::vector<protocol::NamespaceUsage> usage;
+  std::optional<LastCopyCount::Result> last_copies;
 };
 
 // All that changes one replica of a shard: its replicated state, and its leader for as long as it

@@ -1,0 +1,11 @@
+# Bug 945: `poolkv remove` ended last copies with no question asked
+
+**Found by** reading the manual, which said so.
+
+**How it showed.** Two owners with disks held 30 pins, and both were stopped. `poolkv remove` succeeded for each, and every pin was lost.
+
+**The cause.** The root fenced whoever was named. It does not know the records, and asked nobody who does.
+
+**The fix.** [The root has the shards count last copies](../last-copies.md), and refuses short of `--force`.
+
+**The tests.** `test_dead_owners_with_last_copies_are_removed_only_by_force`, `test_two_removals_do_not_count_on_each_other`, and `last_copies_test.cc`.
