@@ -4,7 +4,9 @@
 
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "base/codec.h"
+#include "owner/daemon/state_paths.h"
 #include "owner/space/space.h"
 #include "pool/handover.h"
 #include "protocol/timing.h"
@@ -55,6 +57,13 @@ Error untrusted(std::string reason) {
   return {ErrorCode::kSystem, std::move(reason)};
 }
 
+Error refusal(const std::string& misfit, const std::string& remedy) {
+  return {ErrorCode::kInvalidArgument,
+          fmt::format("the kept pool {}, and may have last copies. Start once more with {} and "
+                      "then stop the owner, which moves them away, or give them up with --fresh",
+                      misfit, remedy)};
+}
+
 pool::HugePages huge_pages_in(const Options& options) {
   return options.no_huge_pages ? pool::HugePages::kNever : pool::HugePages::kIfOffered;
 }
@@ -75,7 +84,33 @@ bool has_every_slot(uint64_t pool_bytes, const CopyTable& table) {
          });
 }
 
+std::optional<PoolNote> pool_note_in(const keeper::Deposit& deposit) {
+  const auto parcel = deposit.parcels().find(kPoolParcel);
+  return parcel != deposit.parcels().end() ? decode<PoolNote>(parcel->second.note) : std::nullopt;
+}
+
+// A new pool would end the wait for one that a changed --socket or --keeper has left behind.
+Result<> check_former_keeper(const Options& options) {
+  const std::string path = former_keeper_socket(options);
+  if (path.empty()) {
+    return {};
+  }
+  const Result<keeper::Deposit> deposit = keeper::Deposit::open(path);
+  if (!deposit) {
+    return deposit.error();
+  }
+  if (const auto note = pool_note_in(*deposit); note && note->owner == options.daemon.name) {
+    return refusal("is with the keeper at " + path, "--keeper " + path);
+  }
+  return {};
+}
+
 }  // namespace
+
+KeptPool::KeptPool(keeper::Deposit deposit, const Options& options)
+    : deposit_(std::move(deposit)),
+      name_(options.daemon.name),
+      masters_(crc32c(encode(options.daemon.masters))) {}
 
 Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   if (Result<> checked = pool::check_pool_size(options.pool_bytes); !checked) {
@@ -85,16 +120,23 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   if (!deposit) {
     return deposit.error();
   }
-  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options.daemon.name));
+  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options));
   const bool is_offered = !kept->deposit_.parcels().empty();
-  const Result<> trusted =
-      options.fresh ? untrusted("--fresh is given") : kept->examine(options.pool_bytes);
+  if (!options.fresh) {
+    const Result<> suits =
+        is_offered ? kept->open_table_file(options.pool_bytes) : check_former_keeper(options);
+    if (!suits) {
+      return suits.error();
+    }
+  }
+  const Result<> trusted = options.fresh ? untrusted("--fresh is given") : kept->check_for_damage();
   if (is_offered && !trusted) {
     spdlog::warn("dropping the kept pool, since {}", trusted.error().message);
   }
   if (Result<> made = trusted ? kept->take_over(options) : kept->create(options); !made) {
     return made.error();
   }
+  note_keeper_socket(options);
   kept->had_keeper_ = kept->deposit_.has_keeper();
   if (!kept->deposit_.has_keeper()) {
     spdlog::info("no keeper listens at {}, so a restart would empty this pool",
@@ -103,24 +145,32 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   return kept;
 }
 
-Result<> KeptPool::examine(uint64_t pool_bytes) {
-  const keeper::Parcels& parcels = deposit_.parcels();
-  const auto first = parcels.find(kPoolParcel);
-  const auto note = first != parcels.end() && first->second.files.size() == 1
-                        ? decode<PoolNote>(first->second.note)
-                        : std::nullopt;
+Result<> KeptPool::open_table_file(uint64_t pool_bytes) {
+  const auto parcel = deposit_.parcels().find(kPoolParcel);
+  if (parcel == deposit_.parcels().end()) {
+    return {};
+  }
+  const std::optional<PoolNote> note = pool_note_in(deposit_);
   if (!note || note->layout_version != PoolNote().layout_version ||
-      note->workers_layout_version != pool::kLayoutVersion) {
-    return untrusted("it is incomplete, or has another layout");
+      note->workers_layout_version != pool::kLayoutVersion || parcel->second.files.size() != 1) {
+    return refusal("has the layout of another release", "that release");
   }
   if (note->owner != name_) {
-    return untrusted("it is that of the owner " + note->owner);
+    return refusal("is that of the owner " + note->owner, "--name " + note->owner);
   }
-  Result<TableFile> file = TableFile::open(first->second.files[0].duplicate(), pool_bytes);
+  Result<TableFile> file = TableFile::open(parcel->second.files[0].duplicate(), pool_bytes);
   if (!file) {
     return file.error();
   }
   file_ = *std::move(file);
+  segments_.huge_page_bytes = note->huge_page_bytes;
+  return {};
+}
+
+Result<> KeptPool::check_for_damage() {
+  if (!file_) {
+    return untrusted("it is incomplete");
+  }
   if (!deposit_.resume(last_words().receipt)) {
     return untrusted("this keeper has missed what its last owner did with it");
   }
@@ -132,10 +182,7 @@ Result<> KeptPool::examine(uint64_t pool_bytes) {
     return table.error();
   }
   table_ = *std::move(table);
-  if (pool_bytes < table_.pool_bytes()) {
-    return untrusted("it is larger than --pool, with " + service::format_size(table_.pool_bytes()));
-  }
-  segments_.huge_page_bytes = note->huge_page_bytes;
+  const keeper::Parcels& parcels = deposit_.parcels();
   for (size_t index = 0; index < pool::segment_count(table_.pool_bytes()); ++index) {
     const auto segment = parcels.find(ParcelId{kFirstSegmentParcel + index});
     if (segment == parcels.end() || segment->second.files.size() != 1) {
@@ -146,18 +193,24 @@ Result<> KeptPool::examine(uint64_t pool_bytes) {
   return {};
 }
 
+uint64_t KeptPool::choose_size(uint64_t wanted) const {
+  const uint64_t kept = table_.pool_bytes();
+  if (wanted == kept || (wanted > kept && has_every_slot(wanted, table_))) {
+    return wanted;
+  }
+  spdlog::warn(
+      "the kept pool stays at {}, since one of {} {}. To change that, stop this owner, which moves "
+      "its values away, and then start it",
+      service::format_size(kept), service::format_size(wanted),
+      wanted < kept ? "is smaller" : "has too few slots for its small values");
+  return kept;
+}
+
 Result<> KeptPool::take_over(const Options& options) {
   const Time now = Clock::now();
   former_hits_end_ = last_words().index_is_void ? Time{} : now + protocol::kServingLease;
   former_transfers_end_ = now + longest_transfer_lease(table_);
-  uint64_t bytes = options.pool_bytes;
-  if (bytes > table_.pool_bytes() && !has_every_slot(bytes, table_)) {
-    bytes = table_.pool_bytes();
-    spdlog::warn(
-        "the kept pool stays at {}, since one of {} has too few slots for its small values; give a "
-        "larger --pool, or --fresh",
-        service::format_size(bytes), service::format_size(options.pool_bytes));
-  }
+  const uint64_t bytes = choose_size(options.pool_bytes);
   auto pool = pool::Pool::create(bytes, huge_pages_in(options), std::move(segments_));
   if (!pool) {
     return pool.error();
@@ -275,6 +328,10 @@ std::vector<WorkerId> KeptPool::tend() {
 bool KeptPool::is_kept() const {
   std::error_code counts_as_absent;
   return last_words().receipt != 0 && std::filesystem::is_socket(deposit_.path(), counts_as_absent);
+}
+
+bool KeptPool::has_other_masters() const {
+  return last_words().joined_through != 0 && last_words().joined_through != masters_;
 }
 
 void KeptPool::void_index() {

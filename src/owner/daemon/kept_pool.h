@@ -10,10 +10,13 @@ namespace poolkv::owner {
 
 // The pool, and all that a successor needs to go on with it. A keeper has a copy of each file, if
 // there is a keeper. For the loop's thread, but for `pool`.
+//
+// A kept pool may have last copies, and all owners may get a new setting at once. So only damage
+// and --fresh drop one, and no other setting does. A pool that cannot have the size of --pool keeps
+// its own, and with any other setting that does not suit it the owner ends, and leaves it as it is.
 class KeptPool {
  public:
-  // The one that the keeper holds, if it can be trusted, and otherwise a new one. An error leaves
-  // a good one where it is.
+  // The one that the keeper holds, or else a new one. An error leaves the keeper's where it is.
   static Result<std::unique_ptr<KeptPool>> open(const Options& options);
 
   pool::Pool& pool() const { return *pool_; }
@@ -30,6 +33,11 @@ class KeptPool {
   std::vector<WorkerId> tend();
   bool is_kept() const;  // By a keeper that a successor could find.
 
+  void note_joined() { last_words().joined_through = masters_; }
+  // Whether --masters has changed since a run last joined the fleet. If so, another fleet that
+  // answers there has not taken the place of the pool's.
+  bool has_other_masters() const;
+
   // For an owner that will not run its core again. Its successor then need not wait for the index's
   // serving leases.
   void void_index();
@@ -37,11 +45,11 @@ class KeptPool {
   void give_up() { deposit_.clear(); }
 
  private:
-  KeptPool(keeper::Deposit deposit, std::string name)
-      : deposit_(std::move(deposit)), name_(std::move(name)) {}
+  KeptPool(keeper::Deposit deposit, const Options& options);
 
-  // An error says why the keeper's cannot be trusted.
-  Result<> examine(uint64_t pool_bytes);
+  Result<> open_table_file(uint64_t pool_bytes);  // If the keeper has one.
+  Result<> check_for_damage();
+  uint64_t choose_size(uint64_t wanted) const;
   Result<> take_over(const Options& options);
   Result<> take_over_workers();
   Result<> create(const Options& options);
@@ -49,6 +57,7 @@ class KeptPool {
 
   keeper::Deposit deposit_;
   const std::string name_;
+  const uint64_t masters_;  // A hash of --masters.
   std::optional<TableFile> file_;
   CopyTable table_;  // Until the core has it.
   pool::KeptSegments segments_;

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "keeper/messages.h"
+
 namespace poolkv::owner {
 namespace {
 
@@ -70,6 +72,10 @@ std::string device_of(const fs::path& path) {
   return found;
 }
 
+fs::path note_of_keeper(const Options& options) {
+  return keeper::note_of_keeper(options.socket, options.daemon.name, options.daemon.listen);
+}
+
 std::string order_to_be_fresh(const Options& options) {
   return options.socket + ".fresh";
 }
@@ -92,6 +98,21 @@ std::vector<fs::path> choose_witness_stems(const Options& options) {
 
 bool shares_volume_with_disk(const Options& options, const fs::path& path) {
   return !options.disk.empty() && device_of(options.disk) == device_of(path);
+}
+
+void note_keeper_socket(const Options& options) {
+  std::error_code only_a_note;
+  fs::remove(note_of_keeper(options), only_a_note);
+  fs::create_symlink(fs::absolute(keeper_socket(options), only_a_note), note_of_keeper(options),
+                     only_a_note);
+}
+
+std::string former_keeper_socket(const Options& options) {
+  std::error_code is_absent;
+  const fs::path noted = fs::read_symlink(note_of_keeper(options), is_absent);
+  const bool is_same = fs::weakly_canonical(noted, is_absent) ==
+                       fs::weakly_canonical(keeper_socket(options), is_absent);
+  return is_same ? "" : noted.string();
 }
 
 // Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.

@@ -14,6 +14,10 @@ std::vector<std::filesystem::path> choose_witness_stems(const Options& options);
 // By their names alone, since either may hang.
 bool shares_volume_with_disk(const Options& options, const std::filesystem::path& path);
 
+// See keeper::note_of_keeper.
+void note_keeper_socket(const Options& options);
+std::string former_keeper_socket(const Options& options);  // Empty unless that was another.
+
 // SOCKET.fresh stands for --fresh where no flag can be given to just one start.
 bool is_told_to_be_fresh(const Options& options);       // Before this run makes its socket.
 void remove_order_to_be_fresh(const Options& options);  // Once it has.

@@ -16,6 +16,7 @@ class TableFile {
     std::atomic<bool> memory_failed;  // The kernel has poisoned a page.
     std::atomic<bool> index_is_void;  // No former index gives hits any more.
     SlideProgress slide;
+    std::atomic<uint64_t> joined_through;  // A hash of the --masters of the last run that joined.
   };
 
   static Result<TableFile> create(uint64_t pool_bytes);

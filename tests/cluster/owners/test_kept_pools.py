@@ -194,7 +194,6 @@ def damage_table(cluster: Cluster, place: int) -> None:
     ("flags", "damage_at", "reason"),
     [
         (["--fresh"], None, "--fresh is given"),
-        (["--pool", "16MiB"], None, "it is larger than --pool"),
         ([], 0, "this keeper has missed"),
         ([], 8, "its memory has failed"),
         ([], 4096, "has another layout"),
@@ -208,19 +207,24 @@ def test_a_pool_that_cannot_be_trusted_is_dropped(start, flags, damage_at, reaso
     owner.crash()
     if damage_at is not None:
         damage_table(cluster, damage_at)
-    come_back(owner, owner.argv_with(*flags) if "--pool" in flags else owner.argv + flags)
+    come_back(owner, owner.argv + flags)
     assert "dropping the kept pool" in owner.log()
     assert reason in owner.log()
     assert contents(owner) == dict.fromkeys(VALUES)
 
 
-def test_another_fleets_pool_is_dropped(start):
+def test_another_fleets_pool_is_not_used_and_is_dropped_only_if_asked(start):
     ours, theirs = start(pin=False), start(pin=False)
     (owner,), (stranger,) = ours.owners, theirs.owners
     stranger.crash()
     owner.crash()
-    come_back(owner, [*owner.argv, "--keeper", theirs.keepers[0].socket])
-    assert "another fleet" in owner.log()
+    astray = [*owner.argv, "--keeper", theirs.keepers[0].socket]
+    assert "another fleet" in complaint(*astray)
+    come_back(stranger)
+    assert contents(stranger) == VALUES
+
+    stranger.crash()
+    come_back(owner, [*astray, "--fresh"])
     assert contents(owner) == dict.fromkeys(VALUES)
 
 

@@ -1,0 +1,91 @@
+"""All owners restart together with a new setting, and their kept pools have the last copies."""
+
+from collections.abc import Callable
+
+import pytest
+
+from harness import KIB, MIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from reboots import Start, contents
+
+PINS = {f"{number}": payload(number, 128 * KIB) for number in range(32)}
+
+
+@pytest.fixture
+def fleet(start_cluster: Start) -> Cluster:
+    started = start_cluster(masters=1, owners=3, pool_mib=32, flags=("--shards", 2))
+    wait_until(lambda: all(metric(each, "pool_kept") for each in started.owners), "pools are kept")
+    with started.owners[0].connect() as store:
+        for key, value in PINS.items():
+            put_eventually(store, key, value, pin=True)
+    return started
+
+
+def restart_together(fleet: Cluster, argv_of: Callable[[Node], list[str]]) -> None:
+    for owner in fleet.owners:
+        owner.stop_for_restart()
+    for owner in fleet.owners:
+        owner.restart(argv_of(owner))
+
+
+def check_refusals(fleet: Cluster, words: str) -> None:
+    """The operator then takes the setting back."""
+    for owner in fleet.owners:
+        assert owner.exit_status() == 2
+        assert words in owner.log()
+    for owner in fleet.owners:
+        owner.restart()
+    assert contents(fleet.owners[0], PINS) == PINS
+
+
+def pool_sizes(fleet: Cluster) -> list[int]:
+    return [owner["pool_bytes"] for owner in fleet.status()["owners"]]
+
+
+def test_a_pool_shrinks_only_once_its_values_have_moved(fleet: Cluster) -> None:
+    """Bug 901."""
+    restart_together(fleet, lambda owner: owner.argv_with("--pool", "30MiB"))
+    assert contents(fleet.owners[0], PINS) == PINS
+    fleet.tool("wait")
+    assert pool_sizes(fleet) == [32 * MIB] * 3
+    assert all("the kept pool stays at 32" in owner.log() for owner in fleet.owners)
+
+    for owner in fleet.owners:
+        owner.terminate()
+        owner.exit_status()
+        owner.restart(owner.argv_with("--pool", "30MiB"))
+        fleet.tool("wait", owner.name)
+    assert pool_sizes(fleet) == [30 * MIB] * 3
+    assert contents(fleet.owners[0], PINS) == PINS
+
+
+def test_a_pool_too_large_to_map_drops_none(fleet: Cluster) -> None:
+    """The table of copies for it is beyond the limit on the owner's address space."""
+    limit = ["prlimit", f"--as={16 << 30}"]
+    restart_together(fleet, lambda owner: [*limit, *owner.argv_with("--pool", "8192GiB")])
+    assert all(owner.exit_status() for owner in fleet.owners)
+    for owner in fleet.owners:
+        owner.restart()
+    assert contents(fleet.owners[0], PINS) == PINS
+
+
+def test_another_name_is_refused(fleet: Cluster) -> None:
+    restart_together(fleet, lambda owner: owner.argv_with("--name", f"new-{owner.name}"))
+    check_refusals(fleet, "is that of the owner o")
+
+
+def test_a_socket_that_leaves_the_keeper_behind_is_refused(fleet: Cluster) -> None:
+    restart_together(fleet, lambda owner: owner.argv_with("--socket", f"{owner.socket}2"))
+    check_refusals(fleet, "is with the keeper at")
+
+
+def test_another_fleets_masters_are_refused(fleet: Cluster, start_cluster: Start) -> None:
+    (stranger,) = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32).owners
+
+    def astray(owner: Node) -> list[str]:
+        argv = list(owner.argv)
+        for flag in ("--masters", "--credentials"):
+            argv[argv.index(flag) + 1] = stranger.argv[stranger.argv.index(flag) + 1]
+        return argv
+
+    restart_together(fleet, astray)
+    check_refusals(fleet, "leads to another fleet")
