@@ -3,7 +3,7 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim backups.cc clears.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
+add_executable(poolkv-sim backups.cc clears.cc data_network.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
                           disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc unusable_disks.cc
                           lineage.cc master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
@@ -34,7 +34,7 @@ if(POOLKV_SABOTAGE)
     abstain-unapplied abstain-unsettled apply-first quorum-majority
     await-every-voter await-owners leave-on-current-records verify-before-leaving
     empty-lanes-first leave-tombstones-to-writer keep-order-in-lanes
-    end-loans fence-loans lend-within-lease judge-hints compare-holdings)
+    end-loans fence-loans lend-within-lease judge-hints compare-holdings count-only-reachable)
   sim_catches("--backups --seeds 2000" salt-term-spans)
   sim_catches("--backups --seeds 500"
     witness-commits owners-witness masters-witness suspect-disks outbid-backups

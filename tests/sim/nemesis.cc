@@ -59,6 +59,7 @@ void Nemesis::strike() {
       &Nemesis::strand_masters,
       &Nemesis::strand_masters,
       &Nemesis::delay_answers,
+      &Nemesis::fail_data_card,
   };
   if (!mean_gap_) {
     return;

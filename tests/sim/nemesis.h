@@ -23,6 +23,8 @@ class Nemesis {
   void cut_off_from_owners(const MasterProcess& master);
   // From all other processes, both ways.
   void isolate(const std::vector<Process*>& side);
+  // Between those owners and the others, both ways. All still hear the masters.
+  void cut_data_links(const std::function<bool(const OwnerProcess&)>& is_inside);
   void strand_roots_leader();  // upgrade.cc
 
  private:
@@ -74,6 +76,9 @@ class Nemesis {
   void hinder_disk();
   void stall_thread();
   void swamp_master();
+
+  // data_network.cc
+  void fail_data_card();
 
   // kept_pools.cc
   void strike_at_kept_pools();

@@ -141,6 +141,9 @@ const World& Simulation::run() {
   if (world_.chance(0.15)) {
     serve_without_a_master();
   }
+  if (world_.chance(0.05)) {
+    outlast_a_dead_data_card();
+  }
   use_and_empty_the_store();
   await([this] { return what_has_leaked(); });
   return world_;

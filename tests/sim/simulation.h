@@ -68,6 +68,9 @@ class Simulation {
   void stream_every_value();
   void use_and_empty_the_store();
 
+  // data_network.cc
+  void outlast_a_dead_data_card();
+
   // graceful_stops.cc
   void drain_all_but_one();
   void stop_an_owner_among_mishaps();

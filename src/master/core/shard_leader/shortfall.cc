@@ -49,8 +49,10 @@ bool Shortfall::find_stranded() {
   bool has_heard_all = true;
   for (const auto& [owner, copies] : state_.copies()) {
     has_heard_all = has_heard_all && leases_.has_epoch(owner);
-    if (*leases_.fill_of(owner).disk == protocol::DiskHealth::kStranding &&
-        !state_.roster().is_away(owner) && enforced(Safeguard::kCountOnlyReadable)) {
+    const protocol::Fill fill = leases_.fill_of(owner);
+    const bool has_bad_disk =
+        *fill.disk == protocol::DiskHealth::kStranding && enforced(Safeguard::kCountOnlyReadable);
+    if ((has_bad_disk || *fill.is_cut_off) && !state_.roster().is_away(owner)) {
       stranded_.push_back(owner);
     }
   }

@@ -25,8 +25,9 @@ class Shortfall {
   bool is_none() const { return whole_under_ == state_.roster().version; }
   // Whether a whole lap under that roster found a usable copy of every value.
   bool leaves_all_readable() const { return last_lap_.readable_under == state_.roster().version; }
-  // The holders with copies on disks that do not read. A record does not say in which tier a copy
-  // lies, so none of theirs counts. Sorted.
+  // The holders that have their leases, but whose copies do not count: they are cut off from the
+  // other owners, or their disks do not read. A record does not say in which tier a copy lies.
+  // Sorted.
   std::span<const Incarnation> stranded() const { return stranded_; }
 
   // Never too few: all values until a lap has counted them under the present zones.

@@ -15,6 +15,7 @@ constexpr Duration kProbeGoodFor = 3 * kProbeInterval;
 }  // namespace
 
 void Prober::on_answer(Incarnation peer) {
+  reachability_.on_answer(peer);
   if (const auto watch = watches_.find(peer); watch != watches_.end()) {
     watch->second = {context_.now + kProbeGoodFor, context_.now + kProbeInterval};
   }
@@ -41,10 +42,20 @@ void Prober::step() {
   }
   for (const auto& [peer, watch] : watches_) {
     if (context_.now >= watch.next_probe) {
-      fleet_.post(peer, protocol::Probe{.sender = context_.self,
-                                        .ballast = Bytes(protocol::kBallastBytes)});
+      probe(peer);
     }
   }
+  if (rounds_.due(context_.now)) {
+    for (const Incarnation peer :
+         reachability_.begin_round(holders_on_other_machines(), context_.random)) {
+      probe(peer);
+    }
+  }
+}
+
+void Prober::probe(Incarnation peer) {
+  fleet_.post(peer,
+              protocol::Probe{.sender = context_.self, .ballast = Bytes(protocol::kBallastBytes)});
 }
 
 std::vector<Incarnation> Prober::unreachable_peers(Time now) const {
@@ -66,6 +77,19 @@ std::vector<Incarnation> Prober::neighbours() const {
   }
   std::erase(next, context_.self);
   return next;
+}
+
+// An owner on this machine answers even if the card is dead.
+std::vector<Incarnation> Prober::holders_on_other_machines() const {
+  std::vector<Incarnation> holders;
+  const protocol::Member* self = fleet_.find(context_.self);
+  for (const protocol::Member& member : fleet_.members()) {
+    if (self != nullptr && member.identity.machine != self->identity.machine &&
+        member.state != protocol::OwnerState::kSilent && !*member.identity.is_cache_only) {
+      holders.push_back(member.incarnation);
+    }
+  }
+  return holders;
 }
 
 }  // namespace poolkv::owner
