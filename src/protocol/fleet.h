@@ -169,7 +169,7 @@ struct Heartbeat {
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
 // dead process cannot fence its successor. From that incarnation's own run, it only tells what
-// format 10 left out.
+// an older format left out.
 struct Register {
   OwnerIdentity identity;
   Incarnation replaces{};

@@ -4,6 +4,7 @@ add_library(poolkv_master_core STATIC
   membership/fleet_state.cc
   membership/heirs.cc
   membership/last_copy_guard.cc
+  membership/machines.cc
   membership/bootstrap.cc
   membership/relayed_roster.cc
   membership/node_formats.cc

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <fstream>
 
 #include "keeper/messages.h"
 
@@ -12,11 +13,19 @@ namespace {
 
 constexpr unsigned kMaxTransferThreads = 64;
 constexpr uint64_t kSmallestDisk = kMiB;
+constexpr const char* kBootIdFile = "/proc/sys/kernel/random/boot_id";
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return name.data();
+}
+
+// Zero if it cannot be read. No namespace hides it.
+uint64_t id_of_kernel() {
+  std::string id;
+  std::ifstream(kBootIdFile) >> id;
+  return id.empty() ? 0 : digest_of(id, {}).low;
 }
 
 }  // namespace
@@ -48,7 +57,11 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add("--await-keeper", options.await_keeper,
             "how long after its keeper has gone a restart waits for another, before it drains");
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
-  flags.add("--machine", options.machine, "owners that share this never count as two copies");
+  flags
+      .add("--machine", options.machine,
+           "owners that share this never count as two copies; by default, nor do any that share a "
+           "kernel")
+      .note_if_given(options.is_machine_named);
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
   flags.add("--encrypt-data", options.encrypt_data,
             "encrypt values on every link, and not only between machines; with =false, for a "
@@ -73,6 +86,12 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   if (options.machine.empty()) {
     return Error{ErrorCode::kInvalidArgument,
                  "--machine is empty; name the machine, or leave it out for the host's name"};
+  }
+  const uint64_t kernel = id_of_kernel();
+  if (kernel == 0 && !options.is_machine_named) {
+    return Error{ErrorCode::kInvalidArgument,
+                 std::string("cannot tell which owners share this machine, since ") + kBootIdFile +
+                     " cannot be read; give --machine"};
   }
   std::string address = options.advertise;
   if (address.empty()) {
@@ -100,7 +119,9 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
                                  .address = resolved->text(),
                                  .pool_bytes = options.pool_bytes,
                                  .zone = options.daemon.zone,
-                                 .is_cache_only = options.cache_only};
+                                 .is_cache_only = options.cache_only,
+                                 .kernel = kernel,
+                                 .is_machine_named = options.is_machine_named};
 }
 
 Result<std::optional<DriveOptions>> drive_options(const Options& options) {

@@ -12,6 +12,7 @@ namespace poolkv::owner {
 struct Options {
   service::DaemonOptions daemon{.listen = "127.0.0.1:7200", .http = "127.0.0.1:9200"};
   std::string machine;
+  bool is_machine_named = false;
   std::string advertise;
   std::string socket;
   std::string socket_group;

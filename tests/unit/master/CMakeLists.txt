@@ -1,7 +1,7 @@
 poolkv_test(master_test
   SOURCES absences_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc heirs_test.cc record_table_test.cc shard_map_test.cc
           shard_state_test.cc namespaces_test.cc pin_ledger_test.cc touch_runs_test.cc
-          unapplied_test.cc zones_test.cc
+          machines_test.cc unapplied_test.cc zones_test.cc
   LIBRARIES poolkv_master_core)
 
 if(POOLKV_SABOTAGE)
@@ -32,4 +32,7 @@ if(POOLKV_SABOTAGE)
   add_test(NAME master_without_count-machines COMMAND master_test --gtest_filter=HeirsTest.HeirsOnOneMachine*)
   set_tests_properties(master_without_count-machines PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=count-machines)
+  add_test(NAME master_without_group-by-kernel COMMAND master_test --gtest_filter=MachinesTest.*)
+  set_tests_properties(master_without_group-by-kernel PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=group-by-kernel)
 endif()

@@ -144,6 +144,13 @@ bool Roster::is_doubled(const Holders& holders, Incarnation holder) const {
          });
 }
 
+bool Roster::has_other_machines_than(const Roster& earlier) const {
+  return std::ranges::any_of(earlier.entries, [&](const Entry& before) {
+    const Entry* now = find(before.incarnation);
+    return now != nullptr && now->machine != before.machine;
+  });
+}
+
 bool Roster::is_degraded(const Holders& holders) const {
   return usable_copies(holders) < named(holders).size();
 }

@@ -88,14 +88,15 @@ struct Roster {
   void hide_fenced(std::span<Incarnation> owners) const;
 
   // The machines on which the value can be read now. `stranded` is sorted, and names the owners
-  // whose disks do not read, which only a shard's leader knows.
+  // that are cut off or whose disks do not read, which only a shard's leader knows.
   size_t usable_copies(const protocol::Holders& holders,
                        std::span<const Incarnation> stranded = {}) const;
-  // Whether an earlier holder is on this one's machine. Only heirs whose machines have got new
+  // Whether an earlier holder is on this one's machine. Only owners whose machines have got new
   // names come to that.
   bool is_doubled(const protocol::Holders& holders, Incarnation holder) const;
-  bool is_degraded(const protocol::Holders& holders) const;  // Not every copy is usable.
-  bool is_lost(const protocol::Holders& holders) const;      // Every holder is gone.
+  bool has_other_machines_than(const Roster& earlier) const;  // For some owner that is in both.
+  bool is_degraded(const protocol::Holders& holders) const;   // Not every copy is usable.
+  bool is_lost(const protocol::Holders& holders) const;       // Every holder is gone.
   // Whether it is among them, and every other is gone.
   bool is_last_holder(const protocol::Holders& holders, Incarnation holder) const;
   // Whether `owner` in the place of `replaces` would leave the holders on distinct machines.

@@ -1,0 +1,119 @@
+"""Owners in containers, each with a host name of its own, and without --machine."""
+
+import uuid
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, KIB, Cluster, Node, complaint, payload, put_eventually, run, wait_until
+from network import needs_root
+from reboots import Start, contents, cut_power, shut_down, start_with_disks
+from released import RELEASE_0_3, use_programs
+
+PINS = {f"{number}": payload(number, 4 * KIB) for number in range(60)}
+ENTER = 'hostname "$1" && mount --bind "$2" /proc/sys/kernel/random/boot_id && shift 2 && exec "$@"'
+
+
+@pytest.fixture(autouse=True)
+def namespaces() -> None:
+    if run("/usr/bin/unshare", "--uts", "--mount", "true").returncode != 0:
+        needs_root("to give owners host names of their own")
+
+
+def boot_another_kernel(folder: Path) -> Path:
+    """Gives the file that stands for its id. Other owners have the real one."""
+    boot_id = folder / str(uuid.uuid4())
+    boot_id.write_text(f"{boot_id.name}\n")
+    return boot_id
+
+
+def put_in_container(owner: Node, boot_id: Path) -> None:
+    """From its next start on."""
+    argv = owner.argv[owner.argv.index(ENTER) + 4 :] if ENTER in owner.argv else list(owner.argv)
+    if "--machine" in argv:
+        del argv[argv.index("--machine") : argv.index("--machine") + 2]
+    container = ["unshare", "--uts", "--mount", "sh", "-c", ENTER, "sh"]
+    owner.argv = [*container, f"host-of-{owner.name}", str(boot_id), *argv]
+
+
+def restart_in_containers(fleet: Cluster, owners: list[Node]) -> None:
+    boot_id = boot_another_kernel(fleet.dir)
+    for owner in owners:
+        owner.terminate()
+        owner.exit_status()
+        put_in_container(owner, boot_id)
+        owner.restart()
+        fleet.tool("wait", owner.name)
+
+
+def put_pins(owners: list[Node]) -> None:
+    for host, owner in enumerate(owners):
+        with owner.connect() as store:
+            for key in list(PINS)[host :: len(owners)]:
+                put_eventually(store, key, PINS[key], pin=True)
+
+
+def only_on(pair: list[Node]) -> list[str]:
+    with pair[0].connect() as store:
+        return [key for key in PINS if {*store.where(key).owners} == {each.name for each in pair}]
+
+
+def machines(fleet: Cluster) -> dict[str, str]:
+    return {owner["name"]: owner["machine"] for owner in fleet.status()["owners"]}
+
+
+def test_no_pin_goes_with_a_host_that_has_two_containers(start_cluster: Start) -> None:
+    """Bug 955."""
+    fleet = start_cluster(masters=1, owners=3, pool_mib=32)
+    *pair, other = fleet.owners
+    restart_in_containers(fleet, pair)
+    put_pins(pair)
+    assert not only_on(pair)
+
+    cut_power(fleet, pair)
+    assert contents(other, PINS) == PINS
+
+
+def test_the_machine_keeps_its_name_and_its_disks_through_a_boot(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", owners=3)
+    first, second, other = fleet.owners
+    restart_in_containers(fleet, [first, second])
+    put_pins(fleet.owners)
+    before = machines(fleet)
+    assert before[first.name] == before[second.name] != before[other.name]
+
+    shut_down(fleet.owners)
+    boot_id = boot_another_kernel(fleet.dir)
+    for owner in (second, first):  # The one that gave the name comes last.
+        joins = owner.log().count("joined the fleet")
+        put_in_container(owner, boot_id)
+        owner.restart()
+        wait_until(lambda: owner.log().count("joined the fleet") > joins, "it is back")  # noqa: B023
+        assert machines(fleet) == before
+    assert contents(first, PINS) == PINS
+
+
+def test_copies_that_0_3_has_put_on_one_kernel_are_parted(start_cluster: Start) -> None:
+    fleet = start_cluster(masters=1, owners=3, pool_mib=32, programs=RELEASE_0_3 / "bin")
+    *pair, other = fleet.owners
+    restart_in_containers(fleet, pair)
+    put_pins(pair)
+    for node in fleet.masters + fleet.owners:
+        if node in fleet.owners:
+            node.stop_for_restart()
+        use_programs(node, BIN)
+        node.restart()
+        fleet.tool("wait", node.name)
+    assert only_on(pair)
+
+    fleet.tool("upgrade", "finish")
+    wait_until(lambda: not only_on(pair), "repair has parted them")
+    cut_power(fleet, pair)
+    assert contents(other, PINS) == PINS
+
+
+def test_an_owner_that_cannot_tell_its_kernel_asks_for_a_name(start_cluster: Start) -> None:
+    (owner,) = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32).owners
+    owner.kill()
+    put_in_container(owner, Path("/dev/null"))
+    assert "give --machine" in complaint("/usr/bin/unshare", *owner.argv[1:])
