@@ -85,7 +85,7 @@ class Nodes:
         self._thread = threading.Thread(target=self._run)
         self._thread.start()
 
-    def add(self) -> None:
+    def add(self) -> str:
         name = f"node-{len(self.addresses)}"
         self.addresses[name] = self.network.add_host()
         room = {"cpu": "64", "memory": "512Gi", "pods": "100", "nvidia.com/gpu": "1"}
@@ -93,6 +93,18 @@ class Nodes:
         labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": f"zone-of-{name}"}
         metadata = {"name": name, "labels": labels}
         self.api.call("POST", "/api/v1/nodes", {"metadata": metadata, "status": status})
+        return name
+
+    def power_off(self, names: list[str]) -> None:
+        """For good, and with no signal to their pods, as under a kubelet's default settings."""
+        pods = [pod for pod in [*self.pods.values()] if pod.spec["nodeName"] in names]
+        for pod in pods:
+            pod.stop(grace_seconds=0)
+        for pod in pods:
+            pod.kill()
+        for name in names:
+            self.api.call("DELETE", f"/api/v1/nodes/{name}")
+            self.network.remove_host(self.addresses.pop(name))
 
     def pod(self, name: str) -> Pod | None:
         """The newest of that name."""

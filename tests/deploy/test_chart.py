@@ -53,6 +53,11 @@ def add_credentials(api, namespace, folder, *roles):
         ("owners.socketFolder=/run", "such as /run/poolkv"),
         ("owners.disk.size=1TB", "owners.disk.size is 1TB"),
         ("owners.disk.size=1Ti,owners.disk.folder=/mnt", "such as /mnt/ssd/poolkv"),
+        ("owners.tolerations[0].operator=Exists", "name the key of each taint"),
+        (
+            "owners.tolerations[0].key=ToBeDeletedByClusterAutoscaler",
+            "without their owners' drains",
+        ),
         ("owners.pools=1Gi", "'pools' not allowed"),
         ("masters.count=0", "'/masters/count': minimum: got 0, want 1"),
         ("fleet.replicas=5", "'/fleet/replicas': maximum: got 5, want 4"),
@@ -129,6 +134,17 @@ def test_an_owner_is_never_process_1(api, host_pid: str) -> None:
 def test_a_node_short_of_memory_kills_workers_before_the_owner(api) -> None:
     pod = render(api)["DaemonSet"]["spec"]["template"]["spec"]
     assert pod["priorityClassName"] == "system-node-critical"
+
+
+def test_a_node_that_goes_stops_the_keeper_with_its_owner_and_gives_time_for_the_drain(api) -> None:
+    """The kubelet and Karpenter stop the pods of one priority together."""
+    made = yaml.safe_load_all(api.helm("template", "poolkv", built("*.tgz"), IMAGE))
+    keeper, owner = [each["spec"]["template"] for each in made if each["kind"] == "DaemonSet"]
+    assert keeper["metadata"]["annotations"] == owner["metadata"]["annotations"]
+    for field in ("priorityClassName", "tolerations"):
+        assert keeper["spec"][field] == owner["spec"][field]
+    assert "--drain-timeout=60s" in owner["spec"]["containers"][0]["command"]
+    assert owner["spec"]["terminationGracePeriodSeconds"] > 60
 
 
 def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api):

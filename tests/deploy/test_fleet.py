@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 import yaml
+from autoscalers import CLUSTER_AUTOSCALER, KARPENTER, Autoscaler
 from last_release import pack_released_chart
 
 from containers import DIST, built, shell
@@ -290,6 +291,41 @@ def test_an_owner_whose_node_shuts_down_moves_its_values_away(fleet):
     (keeper,) = [pod for pod in fleet.keepers() if pod.spec["nodeName"] == owner.spec["nodeName"]]
     fleet.api.kubectl("delete", "pod", owner.name, keeper.name, NAMESPACE)
     assert "nothing is left to move" in owner.log.read_text()
+    fleet.pass_values()
+
+
+@pytest.mark.parametrize("scaler", [CLUSTER_AUTOSCALER, KARPENTER], ids=lambda each: each.taint)
+def test_a_scale_down_of_both_holders_loses_no_pin(fleet: Fleet, scaler: Autoscaler) -> None:
+    """Bug 956."""
+    fleet.wait_until_healthy()
+    master, stayer = fleet.masters()[0], fleet.owners()[0]
+    added = [fleet.nodes.add(), fleet.nodes.add()]
+    wait_until(lambda: sum(pod.ready for pod in fleet.owners() + fleet.keepers()) == 10, "they run")
+    (writer,) = [pod for pod in fleet.owners() if pod.spec["nodeName"] == added[0]]
+    keys = [f"{scaler.taint}/{index}" for index in range(48)]
+    writer.exec(
+        "sh", "-ec", 'for key; do echo "$key" | poolkv put --pin "$key" -; done', "sh", *keys
+    )
+    places = writer.exec("sh", "-ec", 'for key; do poolkv where "$key"; done', "sh", *keys)
+    assert any(all(name in line for name in added) for line in places.splitlines()), places
+
+    scaler.remove(fleet.nodes, added)
+    got = stayer.exec("sh", "-ec", 'for key; do poolkv get "$key" -; done', "sh", *keys)
+    assert got.split() == keys
+    for name in added:
+        master.exec("poolkv", "remove", name)
+    fleet.pass_values()
+
+
+def test_pools_shrink_only_by_drains(fleet: Fleet) -> None:
+    fleet.pass_values()
+    smaller = "--set=owners.pool=200Mi"
+    assert "owners.keepPools=false" in fleet.api.refusal("helm", *fleet.helm("upgrade", smaller))
+    fleet.api.helm(*fleet.helm("upgrade", "--wait", smaller, "--set=owners.keepPools=false"))
+    fleet.pass_values()
+    owners = json.loads(fleet.masters()[0].exec("poolkv", "status", "--json"))["owners"]
+    assert [each["pool_bytes"] for each in owners if each["state"] == "live"] == [200 << 20] * 3
+    fleet.follow("Upgrade")
     fleet.pass_values()
 
 

@@ -77,9 +77,10 @@ owners:
     nodeLabel: ""  # The key of the label that those nodes have, such as example.com/router.
     pool: 256Mi
   nodeSelector: {}
-  tolerations:
+  tolerations:  # Name each key. An owner that tolerated an autoscaler's taint would not drain.
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
-  priorityClassName: system-node-critical  # So that a node short of memory kills workers first.
+  # So that a node short of memory kills workers first, and one that shuts down stops them first.
+  priorityClassName: system-node-critical
   extraArgs: []
 
 # A PodMonitor and alerts for the Prometheus Operator, and a dashboard for Grafana's sidecar.

@@ -68,6 +68,14 @@ affinity:
 {{- end -}}
 {{- end }}
 
+{{/*
+Otherwise the cluster autoscaler ends a node that has only DaemonSets' pods without a word to them.
+Keepers have this too, since an owner drains only if its keeper goes with it.
+*/}}
+{{- define "poolkv.evictAtScaleDown" -}}
+cluster-autoscaler.kubernetes.io/enable-ds-eviction: "true"
+{{- end }}
+
 {{- define "poolkv.image" -}}
 {{- $repository := required "image.repository is empty; run `make image`, push the image to your registry, and name it here" .Values.image.repository -}}
 image: {{ printf "%s:%s" $repository (default .Chart.AppVersion .Values.image.tag) | quote }}

@@ -11,6 +11,14 @@
 {{- if and (.Values.owners.disk).size (not (regexMatch "^/.*poolkv[^/]*$" (toString .Values.owners.disk.folder))) }}
 {{- fail "the owner takes owners.disk.folder over, so give an absolute path whose last part has \"poolkv\" in it, such as /mnt/ssd/poolkv" }}
 {{- end }}
+{{/* Karpenter evicts no pod that tolerates its taint. Under either taint a keeper would be made anew, and its owner would then not drain. */}}
+{{- range $toleration := .Values.owners.tolerations }}
+  {{- range list "karpenter.sh/disrupted" "ToBeDeletedByClusterAutoscaler" }}
+  {{- if and (has (default "" $toleration.key) (list "" .)) (has (default "" $toleration.effect) (list "" "NoSchedule")) }}
+  {{- fail (printf "owners.tolerations covers the taint %s, so an autoscaler would end nodes without their owners' drains; name the key of each taint that your nodes have" .) }}
+  {{- end }}
+  {{- end }}
+{{- end }}
 {{- $enough := sub .Values.masters.count (mod (add1 .Values.masters.count) 2) }}
 {{- $voters := int .Values.fleet.shardReplicas }}
 {{- if and .Values.founding (gt $voters 0) (lt $voters $enough) (not .Values.fleet.acceptLossByAMinority) }}
@@ -58,6 +66,15 @@
       {{- else if and $down $.Release.IsUpgrade (not $.Values.masters.replaceUnready) }}
       {{- fail (printf "%s is not ready, and Kubernetes would stop %s too; mend what its log and `poolkv status` say, or, if this upgrade is the remedy, add --set masters.replaceUnready=true and then delete its pod" $down $master) }}
       {{- end }}
+    {{- end }}
+  {{- end }}
+
+  {{/* A kept pool keeps its size, so the scheduler would give away memory that is still in use. */}}
+  {{- with lookup "apps/v1" "DaemonSet" .Release.Namespace (printf "%s-owner" .Release.Name) }}
+    {{- $command := join " " (first .spec.template.spec.containers).command }}
+    {{- $pool := regexFind "[0-9]+" (regexFind "--pool=[0-9]+MiB" $command) }}
+    {{- if and $.Values.owners.keepPools (contains "--restart-at-sigterm" $command) (lt (int64 (include "poolkv.poolMiB" $)) (int64 $pool)) }}
+    {{- fail (printf "owners.pool was %sMi, and a kept pool cannot shrink; give this upgrade --set owners.keepPools=false, so that each owner drains, and then upgrade without it" $pool) }}
     {{- end }}
   {{- end }}
 

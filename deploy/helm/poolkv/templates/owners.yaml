@@ -26,6 +26,7 @@ spec:
   template:
     metadata:
       labels: {{- $selector | nindent 8 }}
+      annotations: {{- include "poolkv.evictAtScaleDown" . | nindent 8 }}
     spec:
       {{- include "poolkv.pod" (list . $owners) | nindent 6 }}
       {{- include "poolkv.ownersNodes" . | nindent 6 }}
