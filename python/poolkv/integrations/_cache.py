@@ -5,7 +5,6 @@ from __future__ import annotations
 import hashlib
 import json
 import logging
-import math
 import re
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -37,8 +36,8 @@ _REST_SECONDS = 1.0
 # No save begins that would stand in line for more than this share of its timeout.
 _LINE_SHARE = 0.25
 _PLAIN_NAMESPACE = re.compile("[ -~]{0,255}")
-# How often a process asks the masters again for a namespace for which they had no room.
-_MOVE_EVERY_SECONDS = 5.0
+# How often a process asks the masters again for a namespace that they have refused it.
+_ASK_EVERY_SECONDS = 5.0
 _LEAST_CLEAR_SECONDS = 10.0  # It may have to outwait a failover and a failed owner's lease.
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
 
@@ -115,7 +114,7 @@ class BlockCache:
         is_plain = _PLAIN_NAMESPACE.fullmatch(self.namespace)
         self._name_in_pool = self.namespace if is_plain else fingerprint(self.namespace)
         self._client: poolkv.Client | None = None
-        self._move_at = math.inf
+        self._refusal, self._ask_again_at = "", 0.0
         self._resting_until = dict.fromkeys(_RESTING_AFTER, 0.0)
         self._warned_at = -_REST_SECONDS
         renew_after_fork(self)
@@ -240,19 +239,16 @@ class BlockCache:
 
     def clear(self) -> bool | None:
         """Whether the namespace's blocks are gone. None if they lie among everybody else's."""
+        if not self.namespace:
+            _log.warning("poolkv's blocks stay, since they are in the default namespace")
+            return None
         deadline = Deadline(max(self.timeout, _LEAST_CLEAR_SECONDS))
         try:
-            client = self._client
-            if self.namespace and not (client and client.namespace):
-                client = self._connect(deadline)
-            if client and client.namespace:
-                client.clear(deadline.left())
-                return True
+            (self._client or self._connect(deadline)).clear(deadline.left())
         except poolkv.Error as error:
             _log.error("poolkv may not have been cleared: %s", error)
             return False
-        _log.warning("poolkv's blocks stay, since they are in the default namespace")
-        return None
+        return True
 
     def close(self) -> None:
         self._resting_until = dict.fromkeys(_RESTING_AFTER, float("inf"))
@@ -262,19 +258,15 @@ class BlockCache:
         self._client = None
 
     def _connect(self, deadline: Deadline) -> poolkv.Client:
-        """Where there is no namespace to be had, the keys' prefix alone keeps engines apart."""
+        """Only ever in its own namespace, since a clear would miss blocks that lay in another."""
         try:
             client = poolkv.connect(self._socket, deadline.left(), namespace=self._name_in_pool)
-            wait = math.inf
         except (poolkv.Refused, poolkv.InvalidArgument) as error:
-            # An upgrade may finish, and a clear follow, before the next call. The owner knows.
-            wait = 0 if isinstance(error, poolkv.Refused) else _MOVE_EVERY_SECONDS
-            client = self._client or poolkv.connect(self._socket, deadline.left())
-            if client is not self._client:
-                _log.warning(
-                    "poolkv keeps this engine's blocks in the default namespace: %s", error
-                )
-        self._client, self._move_at = client, time.monotonic() + wait
+            poolkv.connect(self._socket, deadline.left()).close()  # Raises if the socket is wrong.
+            self._refusal = f"this engine cannot have its namespace {self.namespace!r} yet: {error}"
+            self._ask_again_at = time.monotonic() + _ASK_EVERY_SECONDS
+            raise poolkv.Refused(self._refusal) from error
+        self._client = client
         return client
 
     def _keys(self, store: poolkv.Client, names: Iterable[Name], timeout: float) -> list[bytes]:
@@ -286,10 +278,9 @@ class BlockCache:
             deadline.was_in_vain = True
             return miss
         try:
-            client = self._client
-            if client is None or time.monotonic() >= self._move_at:
-                client = self._connect(deadline)
-            return call(deadline.calls_of(client))
+            if self._client is None and time.monotonic() < self._ask_again_at:
+                raise poolkv.Refused(self._refusal)
+            return call(deadline.calls_of(self._client or self._connect(deadline)))
         except poolkv.InvalidArgument as error:
             self._warn(error)
         except poolkv.Error as error:
