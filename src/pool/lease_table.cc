@@ -114,6 +114,14 @@ bool LeaseTable::has_departed() const {
   return header_->presence == Presence::kDeparted;
 }
 
+void LeaseTable::note_lock() {
+  header_->has_lock = 1;
+}
+
+bool LeaseTable::was_mapped_with_lock() const {
+  return header_->has_lock != 0 && header_->presence != Presence::kExpected;
+}
+
 void LeaseTable::free_memory() const {
   memory_.free_from(getpagesize());
 }

@@ -67,6 +67,10 @@ class LeaseTable {
   void depart();
   bool has_departed() const;
 
+  // The owner's word that it has given the worker a locked file to map, as one of 0.3 does not.
+  void note_lock();
+  bool was_mapped_with_lock() const;
+
   // Once the worker has departed, died or been turned away. Which of those stays as it is.
   void free_memory() const;
 
@@ -101,6 +105,7 @@ struct alignas(64) LeaseTable::Header {
   ReadHistograms reads;
   std::atomic<uint32_t> writes_end;  // Every slot that has had a write lease is below it.
   std::atomic<uint8_t> takes_write_leases;
+  std::atomic<uint8_t> has_lock;
   std::atomic<uint16_t> covered_mailboxes;
 };
 

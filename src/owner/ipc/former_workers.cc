@@ -16,7 +16,8 @@ Result<> FormerWorkers::add(WorkerId id, LocalPeer peer, const Fd& leases, uint3
   std::vector<SlotId> counted_before;
   table->collect_hits(counted_before);
   pool_->add_worker(id, table);
-  workers_[id] = {std::move(peer), std::move(table), std::move(reserved)};
+  workers_.emplace(
+      id, Former{std::move(peer), table, {leases.duplicate(), *table}, std::move(reserved)});
   return {};
 }
 
@@ -29,7 +30,8 @@ FormerWorkers::Changes FormerWorkers::survey() {
   Changes changes;
   const Time now = Clock::now();
   for (auto& [id, worker] : workers_) {
-    const bool has_left = worker.leases->has_departed() || has_died(worker.peer);
+    const bool has_left =
+        worker.leases->has_departed() || has_died(worker.peer) || worker.mapping.has_ended();
     if ((has_left || worker.leases->has_closed()) && !std::exchange(worker.is_gone, true)) {
       changes.gone.push_back(id);
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "owner/ipc/mapping_watch.h"
 #include "owner/ipc/peer.h"
 #include "owner/ipc/quarantine.h"
 #include "pool/pool.h"
@@ -30,6 +31,7 @@ class FormerWorkers {
   struct Former {
     LocalPeer peer;
     std::shared_ptr<pool::LeaseTable> leases;
+    MappingWatch mapping;
     std::vector<SlotId> reserved;
     bool is_gone = false;
     Quarantine quarantine;

@@ -31,6 +31,11 @@ constexpr Duration kRefusalLasts = 3s;
 constexpr const char* kClientIsTooOld =
     "its poolkv client is older than release 0.3; upgrade that, and restart the worker";
 
+// As by `exec`, which counts as its death.
+bool has_newly_ended(const Worker& worker) {
+  return !worker.quarantine.has_begun() && worker.mapping.has_ended();
+}
+
 class SocketGateway final : public Gateway {
  public:
   SocketGateway(GatewayOptions options, std::unique_ptr<UnixListener> door)
@@ -345,6 +350,8 @@ void SocketGateway::remove_those_departed() {
   for (auto next = workers_.begin(); next != workers_.end();) {
     if (Worker& worker = *(next++)->second; !worker.socket && worker.leases->has_departed()) {
       remove(worker);
+    } else if (!worker.socket && has_newly_ended(worker)) {
+      on_death(worker);
     }
   }
   reaper_.collect(*memory_, kUsualFreeing);
@@ -364,6 +371,10 @@ void SocketGateway::survey() {
     Worker& worker = *(next++)->second;
     if (worker.leases->has_departed() || worker.quarantine.is_over(now)) {
       remove(worker);
+      continue;
+    }
+    if (has_newly_ended(worker)) {
+      on_death(worker);
       continue;
     }
     if (!worker.leases->is_intact()) {

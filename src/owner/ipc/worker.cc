@@ -37,17 +37,21 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   if (!leases || !mailboxes) {
     return leases ? mailboxes.error() : leases.error();
   }
-  std::shared_ptr<Worker> worker(new Worker{
-      id, std::move(peer), std::make_shared<LeaseTable>(std::move(leases->mapping), slots),
-      Mailboxes(std::move(mailboxes->mapping))});
+  const auto table = std::make_shared<LeaseTable>(std::move(leases->mapping), slots);
+  std::shared_ptr<Worker> worker(new Worker{id, std::move(peer), table,
+                                            MappingWatch(std::move(leases->file), *table),
+                                            Mailboxes(std::move(mailboxes->mapping))});
   worker->leases->covered_mailboxes() = worker->mailboxes_charged;
   pool.add_worker(id, worker->leases);
-  if (const Result<> added = events.on_worker_added(id, worker->peer, leases->file); !added) {
+  if (const Result<> added = events.on_worker_added(id, worker->peer, worker->mapping.file());
+      !added) {
     pool.remove_worker(id);
     return added.error();
   }
 
-  std::vector<const Fd*> files = {&pool.index_file(), &leases->file, &mailboxes->file};
+  const Fd locked = worker->mapping.open_for_worker();
+  std::vector<const Fd*> files = {&pool.index_file(), locked ? &locked : &worker->mapping.file(),
+                                  &mailboxes->file};
   for (const SharedMemory& segment : pool.segments()) {
     files.push_back(&segment.file);
   }

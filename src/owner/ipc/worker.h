@@ -5,6 +5,7 @@
 
 #include "owner/ipc/gateway.h"
 #include "owner/ipc/lease_watch.h"
+#include "owner/ipc/mapping_watch.h"
 #include "owner/ipc/peer.h"
 #include "owner/ipc/quarantine.h"
 #include "owner/ipc/worker_memory.h"
@@ -14,12 +15,13 @@
 
 namespace poolkv::owner {
 
-// One attached client. It lasts until it says that it has departed, or its process has died and its
-// quarantine is over. That may be long after its socket has closed.
+// One attached client. It lasts until it says that it has departed, or its program has ended and
+// its quarantine is over. That may be long after its socket has closed.
 struct Worker {
   WorkerId id;
   LocalPeer peer;
   std::shared_ptr<pool::LeaseTable> leases;
+  MappingWatch mapping;
   pool::Mailboxes mailboxes;
   Fd socket;
   std::atomic<uint32_t> requests_in_flight = 0;

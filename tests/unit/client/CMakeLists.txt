@@ -16,8 +16,8 @@ add_test(NAME client_exports
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_exports.sh $<TARGET_FILE:poolkv_client>)
 
 if(POOLKV_SABOTAGE)
-  set(safeguards verify-reads compare-both-crcs recheck-unleased)
-  set(tests Copies.GiveNoChanged* Copies.GiveNoChanged* Copies.WithoutALease*)
+  set(safeguards verify-reads compare-both-crcs recheck-unleased end-at-exec)
+  set(tests Copies.GiveNoChanged* Copies.GiveNoChanged* Copies.WithoutALease* *ThatCallsExec*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME client_without_${safeguard} COMMAND client_test --gtest_filter=${test})
     set_tests_properties(client_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

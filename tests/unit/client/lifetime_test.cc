@@ -120,6 +120,20 @@ TEST_F(Lifetime, AForkedChildLeavesItsParentsLeasesAlone) {
   EXPECT_THAT(slot->commit(), IsOk());
 }
 
+TEST_F(Lifetime, AWorkerThatCallsExecHoldsNothing) {
+  ASSERT_THAT(client_.put("key", value_), IsOk());
+  Process worker([&] {
+    const auto view = Client::connect(socket_, kPatience)->get("key", kPatience);
+    raise(SIGSTOP);
+    return execlp("sleep", "sleep", "600", nullptr);
+  });
+  ASSERT_TRUE(eventually([&] { return owner_->leased() == 1; }));
+  EXPECT_TRUE(eventually([&] {
+    worker.signal(SIGCONT);
+    return owner_->leased() == 0;
+  }));
+}
+
 TEST_F(Lifetime, InAForkedChildNothingElseGetsTheAddressesOfThePool) {
   ASSERT_THAT(client_.put("key", value_), IsOk());
   const View view = **client_.get("key");
