@@ -3,8 +3,10 @@
 import os
 import signal
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from harness import Cluster, Node, metric, put_eventually, read, wait_until
+from released import use_programs
 
 Start = Callable[..., Cluster]
 
@@ -57,6 +59,15 @@ def cut_power(fleet: Cluster, nodes: list[Node]) -> None:
 def boot(nodes: list[Node]) -> None:
     for node in nodes:
         node.restart()
+
+
+def roll(fleet: Cluster, programs: Path) -> None:
+    """Restarts each daemon in turn as one of these programs. The pools are kept."""
+    for node in (fleet.owners[0], *fleet.masters, *fleet.owners[1:]):
+        node.stop_for_restart() if node in fleet.owners else node.terminate()
+        use_programs(node, programs)
+        node.restart()
+        fleet.tool("wait", node.name)
 
 
 def contents(owner: Node, keys: Iterable[str]) -> dict[str, bytes | None]:

@@ -6,9 +6,11 @@
 
 **The cause.** A value that finds only scattered room has a stretch cleared for it, and every unpinned row there gave way.
 
-**The fix.** Only rows that quotas put no later than the next victim do. If there is no such stretch, namespaces over their quota are evicted in the usual order. After that the value is not written.
+**The first fix.** Only rows that quotas put no later than the next victim do. If there is no such stretch, namespaces over their quota are evicted in the usual order. After that the value is not written.
 If a quota protects it, it has room in memory.
 
 **The tests.** `test_large_values_evict_nothing_within_a_quota` and `DiskTierWithAQuota.LargeValuesEvictNoneWithinItThatLieInTheirWay`.
 
-**The cost.** Among such islands, large values stay off the disk. A pin must be written, so as a last resort it still takes any stretch. That stays open: to move the rows in its way has not been tried.
+**What that left.** Among such islands, large values stayed off the disk, and a pin still took any stretch as a last resort.
+
+**The second fix** is [the rule for tails](../tails-and-charges.md): no stretch is cleared, so every victim goes in the order of quotas.

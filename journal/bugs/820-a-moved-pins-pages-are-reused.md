@@ -13,3 +13,5 @@
 **The tests.** `test_old_pins_outlast_a_power_cut_beside_a_large_one`; `TakesNoPagesOfARowThatAPowerCutCouldBringBack`, which catches `keep-moved-pages`.
 
 **The cost.** One sync more before the room that pins have left can be used.
+
+**Since then** [nothing on a disk moves](../tails-and-charges.md), and that fix has gone with its cause.

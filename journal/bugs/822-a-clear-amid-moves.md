@@ -11,3 +11,5 @@
 **The test.** `test_later_values_outlast_a_clear_of_moving_pins`.
 
 **The cost.** None.
+
+**Since then** [nothing on a disk moves](../tails-and-charges.md), and that fix has gone with its cause.

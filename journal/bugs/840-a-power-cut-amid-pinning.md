@@ -7,3 +7,5 @@
 **The cause, the fix and its cost** are those of [bug 820](820-a-moved-pins-pages-are-reused.md). A value that is pinned later is written again, and the next such write took its old pages.
 
 **The test** is `test_old_values_outlast_a_power_cut_as_they_are_pinned`.
+
+**Since then** [nothing on a disk moves](../tails-and-charges.md), and that fix has gone with its cause.

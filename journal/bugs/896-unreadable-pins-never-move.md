@@ -6,6 +6,6 @@
 
 **Cause.** The pins in its way are marked as unreadable, and nothing takes that mark off an unclaimed row.
 
-**Open.** No fix has been tried. A move could read such a row again after a pause.
+**The fix** is [the rule for tails](../tails-and-charges.md): no pin moves, so none has to be read before another is written.
 
-**Test.** `test_a_large_pin_is_written_once_the_disk_is_mended`, which is expected to fail. It is not strict, since the mark depends on how many reads fall into the fault.
+**Test.** `test_a_large_pin_is_written_once_the_disk_is_mended`.

@@ -58,6 +58,9 @@ void record(Format format) {
     recorder.record<protocol::Summons>("protocol::Summons");
     recorder.record<owner::StoredWitnessRecord>("owner::StoredWitnessRecord");
   }
+  if (format >= Format::k13) {
+    recorder.record<owner::StoredTail>("owner::StoredTail");
+  }
 }
 
 }  // namespace

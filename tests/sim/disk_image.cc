@@ -24,8 +24,14 @@ std::vector<uint32_t> pages_of(const owner::DiskRow& row) {
   return pages;
 }
 
+std::vector<owner::DiskRowId> places_of(const owner::DiskRow& row) {
+  std::vector<owner::DiskRowId> places = row.tails;
+  places.push_back(row.id);
+  return places;
+}
+
 bool lies_within(const owner::DiskRow& row, uint32_t pages) {
-  return raw(row.id) < pages &&
+  return raw(std::ranges::max(places_of(row))) < pages &&
          std::ranges::all_of(pages_of(row), [&](uint32_t page) { return page < pages; });
 }
 
@@ -36,7 +42,7 @@ owner::DiskHash hash_of(WriteId value, ByteSpan bytes) {
 owner::DiskContents DiskImage::contents() const {
   std::map<uint64_t, const owner::DiskRow*, std::greater<>> newest_first;
   for (const auto& [id, written] : rows) {
-    if (written.label_id == label.id) {
+    if (written.label_id == label.id && written.row.id == id && has_tails_of(written)) {
       newest_first[written.sequence] = &written.row;
     }
   }
@@ -45,6 +51,12 @@ owner::DiskContents DiskImage::contents() const {
     contents.rows.push_back(*row);
   }
   return contents;
+}
+
+bool DiskImage::has_tails_of(const Row& written) const {
+  return std::ranges::all_of(written.row.tails, [&](owner::DiskRowId tail) {
+    return rows.contains(tail) && rows.at(tail).sequence == written.sequence;
+  });
 }
 
 Bytes DiskImage::bytes_of(const owner::DiskRow& row) const {

@@ -9,6 +9,7 @@
 namespace poolkv::sim {
 
 std::vector<uint32_t> pages_of(const owner::DiskRow& row);
+std::vector<owner::DiskRowId> places_of(const owner::DiskRow& row);  // In the index.
 bool lies_within(const owner::DiskRow& row, uint32_t pages);
 // Stands for the real hash. No two values of one run have the same checksum.
 owner::DiskHash hash_of(WriteId value, ByteSpan bytes);
@@ -18,16 +19,17 @@ struct DiskImage {
   struct Row {
     uint64_t label_id = 0;
     uint64_t sequence = 0;
-    owner::DiskRow row;
+    owner::DiskRow row;  // A tail has that of its value too, under another id.
   };
 
   owner::DiskLabel label;
   owner::DiskLabel label_before;
   uint64_t syncs = 0;
-  std::map<owner::DiskRowId, Row> rows;
+  std::map<owner::DiskRowId, Row> rows;             // With the tails.
   std::vector<std::shared_ptr<const Bytes>> pages;  // Null until it is written.
 
   owner::DiskContents contents() const;
+  bool has_tails_of(const Row& written) const;
   Bytes bytes_of(const owner::DiskRow& row) const;
   bool is_intact(const owner::DiskRow& row) const;
 

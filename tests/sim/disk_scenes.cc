@@ -6,6 +6,24 @@ namespace poolkv::sim {
 
 using owner::DiskCopy;
 
+namespace {
+
+uint64_t pages_held_by(const owner::Copies& copies) {
+  uint64_t pages = 0;
+  for (const DiskCopy& copy : copies.disk().by_row()) {
+    pages += copies.disk().find(copy.row.value.id) == &copy ? copy.pages() : 0;
+  }
+  for (const owner::Copy& copy : copies.by_slot()) {
+    const bool is_held = copy.extent && copy.role != owner::Role::kCached && !copy.ended;
+    if (is_held && copies.disk().find(copy.value.id) == nullptr) {
+      pages += owner::DiskCharge::pages_for(copy.value.size);
+    }
+  }
+  return pages;
+}
+
+}  // namespace
+
 // Unless they are all roomy, a disk may be smaller than its pool, or missing.
 void Simulation::give_disk(OwnerProcess& owner) {
   if (has_roomy_disks_ || &owner == &owners_.front() || world_.chance(0.8)) {
@@ -35,13 +53,16 @@ std::string Simulation::what_ails_the_disk_of(OwnerProcess& owner) {
     if (copy.is_saved() && !drive->image().is_intact(copy.row)) {
       return owner.name() + " keeps a copy that has rotted on its disk";
     }
-    pages += copy.is_saved() ? copy.pages() : 0;
+    pages += copy.is_saved() ? copy.row.pages() : 0;
   }
   for (const owner::DiskRow& row : drive->image().contents().rows) {
     if (disk.find(row.value.id) == nullptr &&
         !oracle_.was_harmed_on_disk(owner.name(), row.value)) {
       return owner.name() + " has left the row of a copy that has ended";
     }
+  }
+  if (owner.core().copies().disk_charge().total() != pages_held_by(owner.core().copies())) {
+    return owner.name() + " has not charged each of its copies once";
   }
   return pages == disk.pages() ? "" : owner.name() + " has pages in use for no saved copy";
 }

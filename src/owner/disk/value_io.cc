@@ -26,9 +26,11 @@ ValueIo::ValueIo(DiskOpId id, DiskRow row, MutableByteSpan in_pool)
     : id_(id), row_(std::move(row)), in_pool_(in_pool) {
   uint32_t offset = 0;
   for (const PageRun& run : row_.runs) {
-    for (uint32_t done = 0; done < run.count; done += kPiecePages) {
-      const PageRun pages{run.first + done, std::min(kPiecePages, run.count - done)};
-      const auto size = std::min<uint32_t>(pages.count * kDiskPageBytes, row_.value.size - offset);
+    for (uint32_t done = 0; done < run.count && offset < row_.value.size; done += kPiecePages) {
+      const uint32_t left = row_.value.size - offset;
+      const PageRun pages{run.first + done,
+                          std::min({kPiecePages, run.count - done, disk_pages_for(left)})};
+      const auto size = std::min<uint32_t>(pages.count * kDiskPageBytes, left);
       pieces_.push_back({pages, offset, size});
       offset += size;
     }

@@ -279,13 +279,20 @@ std::optional<SlotId> Space::next_victim(Time now) {
       blocks_.total(Queue::kAsked).count >= kMostBlocksPerCall || !is_short()) {
     return std::nullopt;
   }
+  const std::optional<SlotId> victim = peek_victim(now);
+  if (victim) {
+    set_state(*victim, BlockState::kLeaving, Queue::kAsked, now);
+  }
+  return victim;
+}
+
+std::optional<SlotId> Space::peek_victim(Time now) {
   for (size_t tries = 0; tries < kMostTries; ++tries) {
     const std::optional<SlotId> slot = policy_.next_victim(now);
     if (!slot || !may_evict_from(policy_.namespace_of(*slot), now)) {
       break;
     }
     if (!blocks_.is_busy(*slot)) {
-      set_state(*slot, BlockState::kLeaving, Queue::kAsked, now);
       return slot;
     }
     set_queue(*slot, Queue::kBusy, now);

@@ -85,6 +85,8 @@ class Space {
   // The next value to evict, which becomes kLeaving. Empty while enough room is on its way.
   // Also finds out which leases have ended, so call it at every poll.
   std::optional<SlotId> next_victim(Time now);
+  // The value that would be next, whether or not room is wanted. It stays as it is.
+  std::optional<SlotId> peek_victim(Time now);
   // Whether room is wanted so soon that an eviction should not wait for other traffic.
   bool is_pressed() const;
   // Until its move is finished, a block is not released, dropped or moved again. If no move will

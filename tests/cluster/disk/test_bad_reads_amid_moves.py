@@ -1,4 +1,4 @@
-"""A passing fault of reads while unclaimed pins move (bugs 895 and 896)."""
+"""A passing fault of reads while a large pin is written among unclaimed ones (bugs 895 and 896)."""
 
 import time
 
@@ -6,7 +6,6 @@ import pytest
 from disk_shim import DiskShim
 
 from harness import KIB, MIB, Cluster, payload, put_eventually
-from known_bugs import known_bug, promise
 from reboots import (
     Start,
     await_call_for_order,
@@ -55,9 +54,7 @@ def test_old_pins_outlast_a_moment_of_bad_reads(start_cluster: Start, fault: str
     assert [key for key in SMALL if found[key] != SMALL[key]] == []
 
 
-@pytest.mark.parametrize("seconds", [pytest.param(16, marks=known_bug(896, by_a_race=True)), 1])
+@pytest.mark.parametrize("seconds", [16, 1])
 def test_a_large_pin_is_written_once_the_disk_is_mended(start_cluster: Start, seconds: int) -> None:
     fleet = pin_amid(start_cluster, "failing", seconds, rest=15)
-    is_there = contents(fleet.owners[0], ["large"]) == {"large": LARGE}
-    with promise():
-        assert is_there
+    assert contents(fleet.owners[0], ["large"]) == {"large": LARGE}

@@ -21,14 +21,19 @@ def test_later_values_outlast_a_clear_of_moving_pins(start_cluster: Start) -> No
         lambda: staying.is_ready() and metric(staying, 'disk_state{state="working"}'), "it works"
     )
     writer, tenant = fleet.connect(0, "tenant"), fleet.connect(1, "tenant")
-    for number in range(16):
-        put_eventually(writer, f"moving {number}", bytes(16 * KIB), pin=True)
+    moving = [f"moving {number}" for number in range(16)]
+    for key in moving:
+        put_eventually(writer, key, bytes(16 * KIB), pin=True)
+    assert all(tenant.where(key).owners[0] == leaving.name for key in moving)
     time.sleep(1)
-    shim.set("hung")  # For under a second, which keeps the pins on their way.
+    shim.set("hung")  # For under a second, which keeps the pins' writes under way.
     with ThreadPoolExecutor() as threads:
         drain = threads.submit(fleet.tool, "drain", leaving.name)
-        wait_until(lambda: fleet.status()["owners"][1]["passing_bytes"], "pins move")
+        wait_until(
+            lambda: any(staying.name in tenant.where(key).owners for key in moving), "pins move"
+        )
         time.sleep(0.2)
+        assert metric(staying, "disk_copies") == 0
         tenant.clear()
         time.sleep(0.3)
         shim.set(None)

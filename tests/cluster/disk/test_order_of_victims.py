@@ -5,7 +5,6 @@ import time
 import pytest
 
 from harness import KIB, MIB, PATIENCE, Cluster, metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, shut_down, start_with_disks
 
 BLOCK = 256 * KIB
@@ -92,7 +91,7 @@ def test_a_disk_uses_cleared_room_before_it_evicts(start_cluster: Start) -> None
     assert fleet.connect(0, "kept").contains_many(keys, timeout=PATIENCE).count(False) == 0
 
 
-@pytest.mark.parametrize("pin", [False, pytest.param(True, marks=known_bug(701, by_a_race=True))])
+@pytest.mark.parametrize("pin", [False, True])
 def test_large_values_evict_nothing_within_a_quota(start_cluster: Start, pin: bool) -> None:
     """Bug 701. The tenant's values lie all over the disks."""
     fleet = start_with_disks(start_cluster, "128MiB")
@@ -106,5 +105,4 @@ def test_large_values_evict_nothing_within_a_quota(start_cluster: Start, pin: bo
     fleet.tool("wait")
     for number in range(32):
         put_eventually(others, f"large {number}", bytes(4096 * KIB), pin=pin and number < 4)
-        with promise():
-            assert all(tenant.contains_many(keys[::8], timeout=20))
+        assert all(tenant.contains_many(keys[::8], timeout=20))

@@ -1,4 +1,4 @@
-"""Bug 756: a stop that makes room for a large value leaves each old pin on the disk."""
+"""Bugs 756, 850 and 888: a large value is written among old pins, and costs none of them."""
 
 import os
 import signal
@@ -8,7 +8,6 @@ import pytest
 from disk_shim import DiskShim
 
 from harness import KIB, MIB, metric, payload, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 
 
@@ -52,7 +51,7 @@ def test_a_pin_that_is_in_the_way_outlasts_a_power_cut(
 def test_the_stop_ends_though_pins_in_the_way_fit_no_gap(
     start_cluster: Start, large_pins: int, is_pinned: bool
 ) -> None:
-    """With five, every stretch has one."""
+    """With five, there is one in every part of the disk."""
     fleet = start_with_disks(start_cluster, "16MiB", owners=1)
     (owner,) = fleet.owners
     kept, gaps = {}, []
@@ -82,7 +81,7 @@ def test_the_stop_ends_though_pins_in_the_way_fit_no_gap(
     assert contents(owner, kept) == kept
 
 
-@pytest.mark.parametrize("kibibytes", [512, pytest.param(1024, marks=known_bug(850))])
+@pytest.mark.parametrize("kibibytes", [512, 1024])
 def test_a_pin_is_written_between_pins_as_large(start_cluster: Start, kibibytes: int) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", owners=1)
     (owner,), store = fleet.owners, fleet.connect(0)
@@ -95,11 +94,10 @@ def test_a_pin_is_written_between_pins_as_large(start_cluster: Start, kibibytes:
     wait_until(lambda: metric(owner, "disk_copies") == len(gaps), "only the pins are left")
 
     put_eventually(store, "new", bytes(kibibytes * KIB), pin=True)
-    with promise():
-        wait_until(lambda: metric(owner, "disk_copies") > len(gaps), "it is written", 20)
+    wait_until(lambda: metric(owner, "disk_copies") > len(gaps), "it is written", 20)
 
 
-@pytest.mark.parametrize("kibibytes", [256, pytest.param(1152, marks=known_bug(888))])
+@pytest.mark.parametrize("kibibytes", [256, 1152])
 def test_a_stop_ends_among_smaller_pins(start_cluster: Start, kibibytes: int) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", owners=1, flags="--drain-timeout 2s")
     (owner,) = fleet.owners
@@ -113,7 +111,6 @@ def test_a_stop_ends_among_smaller_pins(start_cluster: Start, kibibytes: int) ->
         put_eventually(store, "new", bytes(kibibytes * KIB), pin=True)
     os.kill(owner.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not owner.is_running(), "it has stopped", 30)
+        wait_until(lambda: not owner.is_running(), "it has stopped", 30)
     finally:
         owner.kill()

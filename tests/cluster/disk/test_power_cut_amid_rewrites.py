@@ -1,4 +1,4 @@
-"""Bugs 820 and 840: the power fails just as the pages that a pin has left are used again."""
+"""Bugs 820 and 840: no write touches a pin's pages, so no power cut can cost an old pin."""
 
 import mmap
 import time
@@ -12,6 +12,8 @@ from disk_shim import DiskShim
 from harness import KIB, MIB, Cluster, metric, payload, put_eventually, wait_until
 from reboots import Start, boot, contents, cut_power, put_on_disks, start_with_disks
 from volumes import ThinStore, lose_what_is_unsynced, thin_store
+
+LARGE = payload("large", 3 * MIB)
 
 
 class Host:
@@ -28,29 +30,36 @@ class Host:
         wait_until(self.owner.is_ready, "it serves")
         wait_until(lambda: metric(self.owner, 'disk_state{state="working"}'), "its disk works")
 
-    def cut_power_as_pages_are_reused(
-        self, values: Iterable[bytes], cause: Callable[[], object]
+    def cut_power_as_it_lands(
+        self, new: bytes, old: Iterable[bytes], cause: Callable[[], object]
     ) -> None:
+        """The old values must still be in their places when the new one reaches the drive."""
         time.sleep(3)  # A power cut may take the last second.
         self._shim.set("slow")
-        with self._watching(values) as are_in_place, ThreadPoolExecutor() as threads:
+        with self._image() as image, ThreadPoolExecutor() as threads:
+            marks = {image.find(value[:32]): value[:32] for value in old}
+            assert min(marks) > 0
+            before = metric(self.owner, "disk_written_bytes_total")
             caused = threads.submit(cause)
-            wait_until(lambda: not are_in_place(), "the pages of one are used again")
+            wait_until(
+                lambda: metric(self.owner, "disk_written_bytes_total") >= before + len(new),
+                "the new value is written",
+            )
             lose_what_is_unsynced(self._volume)
             caused.result()
+            assert image.find(new[:32]) > 0
+            assert all(image[at : at + 32] == mark for at, mark in marks.items())
         cut_power(self.fleet, [self.owner])
         self._drives.reboot(self._volume)
         boot([self.owner])
 
     @contextmanager
-    def _watching(self, values: Iterable[bytes]) -> Iterator[Callable[[], bool]]:
+    def _image(self) -> Iterator[mmap.mmap]:
         with (
             self._drives.image_of(self._volume).open("rb") as file,
             mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as image,
         ):
-            marks = {image.find(value[:32]): value[:32] for value in values}
-            assert min(marks) > 0
-            yield lambda: all(image[at : at + 32] == mark for at, mark in marks.items())
+            yield image
 
     def lost_of(self, values: dict[str, bytes]) -> list[str]:
         return [key for key, value in contents(self.owner, values).items() if value != values[key]]
@@ -74,9 +83,7 @@ def test_old_pins_outlast_a_power_cut_beside_a_large_one(host: Host) -> None:
         put_on_disks(host.fleet, [(f"after {key}", bytes(256 * KIB))])
     assert not any(store.delete_many([f"after {key}" for key in pins]))
 
-    host.cut_power_as_pages_are_reused(
-        pins.values(), lambda: store.put("large", bytes(3 * MIB), pin=True)
-    )
+    host.cut_power_as_it_lands(LARGE, pins.values(), lambda: store.put("large", LARGE, pin=True))
     assert host.lost_of(pins) == []
 
 
@@ -86,7 +93,9 @@ def test_old_values_outlast_a_power_cut_as_they_are_pinned(host: Host) -> None:
     put_on_disks(host.fleet, ((f"filler {number}", bytes(256 * KIB)) for number in range(70)))
     put_on_disks(host.fleet, values.items())
 
-    host.cut_power_as_pages_are_reused(
-        values.values(), lambda: store.put_many(values, values.values(), pin=True, if_absent=True)
-    )
+    def pin_and_put() -> None:
+        assert not any(store.put_many(values, values.values(), pin=True, if_absent=True))
+        store.put("large", LARGE)  # It takes whatever pages have become free.
+
+    host.cut_power_as_it_lands(LARGE, values.values(), pin_and_put)
     assert host.lost_of(values) == []

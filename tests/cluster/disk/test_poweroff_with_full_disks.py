@@ -8,13 +8,12 @@ from itertools import count
 import pytest
 
 from harness import KIB, MIB, metric, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, shut_down, start_with_disks
 
 
 @pytest.mark.parametrize(
     ("disk", "masters_go"),
-    [("1GiB", True), ("64MiB", False), pytest.param("64MiB", True, marks=known_bug(790))],
+    [("1GiB", True), ("64MiB", False), ("64MiB", True)],
 )
 def test_hosts_power_off_with_full_disks(start_cluster: Start, disk: str, masters_go: bool) -> None:
     flags = "--drain-timeout 2s --disk-write-limit 4MiB"  # So some values are only in memory.
@@ -29,8 +28,7 @@ def test_hosts_power_off_with_full_disks(start_cluster: Start, disk: str, master
     for owner in fleet.owners:
         os.kill(owner.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not any(one.is_running() for one in fleet.owners), "they go", 25)
+        wait_until(lambda: not any(one.is_running() for one in fleet.owners), "they go", 25)
     finally:
         for owner in fleet.owners:
             owner.kill()

@@ -5,11 +5,26 @@ import signal
 import time
 
 import pytest
+from disk_shim import DiskShim
 
-from harness import KIB, MIB, complaint, metric, payload, put_eventually, wait_until
+import poolkv
+from harness import KIB, MIB, Node, complaint, metric, payload, put_eventually, wait_until
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 PINS = {f"pin/{number}": payload(-number, 64 * KIB) for number in range(12)}
+
+
+def fail_writes(owner: Node, shim: DiskShim) -> None:
+    """Its disk then bounds nothing that it takes."""
+    owner.restart(shim.command(owner.argv))
+    wait_until(
+        lambda: owner.is_ready() and metric(owner, 'disk_state{state="working"}'), "it works"
+    )
+    shim.set("full")
+    with owner.connect() as store:
+        put_eventually(store, "unwritten", b"value")
+        wait_until(lambda: metric(owner, 'disk_state{state="failing"}'), "its disk fails")
+        store.delete("unwritten")
 
 
 def test_a_value_of_over_a_quarter_of_the_disk_outlasts_a_shutdown(start_cluster: Start) -> None:
@@ -47,12 +62,16 @@ def test_pins_that_fit_no_disk_hold_a_shutdown_and_outlast_a_forced_one(
 ) -> None:
     fleet = start_with_disks(start_cluster, "4MiB", owners=1, flags="--drain-timeout 1s")
     (owner,) = fleet.owners
-    owner.restart()  # So that it has a log of its own.
-    wait_until(owner.is_ready, "it has joined")
+    shim = DiskShim(fleet.dir / "fault")
+    fail_writes(owner, shim)
     pins = {f"{number}": payload(number, 512 * KIB) for number in range(12)}
     with owner.connect() as store:
         for key, value in pins.items():
             put_eventually(store, key, value, pin=True)
+        shim.set(None)
+        wait_until(lambda: metric(owner, "disk_copies") == 8, "its disk is full of pins")
+        with pytest.raises(poolkv.Refused):
+            store.put("another", b"pin", pin=True)
     wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
     os.kill(owner.pid, signal.SIGTERM)
     wait_until(lambda: "staying beyond" in owner.log(), "it says why it stays")
@@ -87,18 +106,24 @@ def test_heirs_that_are_stopped_before_they_join_write_their_pools_out(
     assert contents(fleet.owners[1], values) == values
 
 
-def test_a_small_disk_evicts_nothing_that_a_large_one_has(start_cluster: Start) -> None:
+def test_a_stop_evicts_nothing_from_a_small_disk_beside_a_large_one(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "64MiB")
     large, small = fleet.owners
     small.restart(small.argv_with("--disk-size", "1MiB"))
-    wait_until(small.is_ready, "it has joined")
+    wait_until(
+        lambda: small.is_ready() and metric(small, 'disk_state{state="working"}'), "it works"
+    )
     values = {f"{number}": payload(number, 64 * KIB) for number in range(48)}
     with fleet.connect(0) as store:
         for key, value in values.items():
             put_eventually(store, key, value)
+        newest = dict(list(values.items())[-15:])  # With its headroom, the small disk has no more.
+        wait_until(
+            lambda: [key for key in values if store.where(key)] == list(newest), "it bounds both"
+        )
     shut_down(fleet.owners)
     boot(fleet.owners)
-    assert contents(large, values) == values
+    assert contents(large, newest) == newest
 
 
 def test_a_drain_takes_the_place_of_a_holder_that_has_shut_down(start_cluster: Start) -> None:
@@ -126,9 +151,10 @@ def test_a_drain_takes_the_place_of_a_holder_that_has_shut_down(start_cluster: S
 
 
 def test_an_owner_that_restarts_is_not_taken_for_a_fleet_that_stops(start_cluster: Start) -> None:
-    flags = ("--shards", 2, "--disk", "1MiB")
+    flags = ("--shards", 2, "--disk", "64MiB")
     fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, flags=flags)
     leaver, restarting = fleet.owners
+    fail_writes(leaver, DiskShim(fleet.dir / "fault"))
     values = {f"{number}": payload(number, 2 * MIB) for number in range(4)}
     with fleet.connect(0) as store:
         for key, value in values.items():

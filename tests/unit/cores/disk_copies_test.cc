@@ -1,4 +1,4 @@
-// When a new run's disk knows enough to name a victim.
+// What a new run makes of the rows that it finds, and where new values then go.
 #include "owner/core/disk/disk_copies.h"
 
 #include <gtest/gtest.h>
@@ -40,7 +40,8 @@ class InheritedRows : public testing::Test {
 
   LocalState state_{.now = Time{1s}};
   MemoryDrive drive_{kMiB};
-  DiskCopies disk_{state_, &drive_, {std::identity(), [](WriteId) { return false; }}};
+  DiskCopies disk_{
+      state_, &drive_, {std::identity(), [](WriteId) { return false; }, [](WriteId) {}}};
 };
 
 TEST_F(InheritedRows, NoneGoesBeforeTheFirstPlanOfQuotas) {
@@ -64,6 +65,87 @@ TEST_F(InheritedRows, OneThatNobodyReclaimsDoesNotStopAllWrites) {
   state_.now += kVictimKeepsTurn;
   EXPECT_FALSE(disk_.awaits_victim());
   EXPECT_EQ(disk_.next_victim(), &disk_.at(kProtected));
+}
+
+// Every other page has a pin.
+class ScatteredPages : public testing::Test {
+ protected:
+  ScatteredPages() { state_.settings.shards = 1; }
+
+  static DiskRow pin(uint32_t id, uint32_t value, uint32_t page) {
+    return {.id = DiskRowId{id},
+            .value = {.key = {value, 1}, .id = {Incarnation{1}, value}, .size = 1},
+            .is_pinned = true,
+            .runs = {{page, 1}}};
+  }
+
+  std::vector<DiskRow> pins() const {
+    std::vector<DiskRow> rows;
+    for (uint32_t id = 0; id < disk_.pages() / 2; ++id) {
+      rows.push_back(pin(id, id, 2 * id));
+    }
+    return rows;
+  }
+
+  DiskCopy* add(uint64_t size) {
+    const protocol::Value value{.id = {Incarnation{2}, ++last_},
+                                .size = static_cast<uint32_t>(size)};
+    return disk_.add({.value = value}, {}, {});
+  }
+
+  LocalState state_{.now = Time{1s}, .format = Format::k13};
+  MemoryDrive drive_{kMiB};
+  DiskCopies disk_{
+      state_, &drive_, {std::identity(), [](WriteId) { return false; }, [](WriteId) {}}};
+  uint64_t last_ = 0;
+};
+
+TEST_F(ScatteredPages, GetNoRowThatTheReleaseBeforeCouldNotReadUntilFormat13) {
+  state_.format = Format::k12;
+  EXPECT_EQ(add(256 * kKiB + 1)->pages(), 65);
+  disk_.end(WriteId{Incarnation{2}, last_});
+  disk_.restore(pins());
+  EXPECT_TRUE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes));
+  EXPECT_FALSE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes + 1));
+  EXPECT_EQ(add(256 * kKiB + 1), nullptr);
+  state_.format = Format::k13;
+  EXPECT_TRUE(disk_.fits_between_pins(256 * kKiB + 1));
+  EXPECT_EQ(add(256 * kKiB + 1)->pages(), 80);
+}
+
+TEST_F(ScatteredPages, AreAllUsedBeforeTheRowsAre) {
+  disk_.restore(pins());
+  for (int round = 0; round < 100; ++round) {
+    DiskCopy* copy = add(kMiB / 2);
+    ASSERT_NE(copy, nullptr);
+    EXPECT_EQ(disk_.free_pages(), 0);
+    disk_.end(*copy);
+  }
+}
+
+TEST_F(ScatteredPages, AreFreeAgainIfEmptyValuesHaveTakenTheRowsForTails) {
+  disk_.restore(pins());
+  for (uint32_t rows = disk_.pages() / 2; rows > 1; --rows) {
+    ASSERT_NE(add(0), nullptr);
+  }
+  EXPECT_EQ(add((kRunsInRow + 1) * kDiskPageBytes), nullptr);
+  EXPECT_EQ(disk_.free_pages(), disk_.pages() / 2);
+  EXPECT_NE(add(kRunsInRow * kDiskPageBytes), nullptr);
+}
+
+TEST_F(ScatteredPages, KeepTheTailsOfAnEarlierRunFromNewValues) {
+  DiskRow large = pin(0, 0, 0);
+  large.tails = {DiskRowId{1}, DiskRowId{3}};
+  disk_.restore({large});
+  EXPECT_EQ(add(1)->row.id, DiskRowId{2});
+  EXPECT_EQ(add(1)->row.id, DiskRowId{4});
+}
+
+TEST_F(ScatteredPages, KeepTheOlderRowOfAPinThatTheReleaseBeforeWasMoving) {
+  disk_.restore({pin(1, 7, 10), pin(0, 7, 20)});
+  EXPECT_EQ(disk_.find({Incarnation{1}, 7})->row.id, DiskRowId{0});
+  EXPECT_EQ(disk_.pages_in_use(), 1);
+  EXPECT_EQ(disk_.free_pages(), disk_.pages() - 1);
 }
 
 }  // namespace

@@ -18,8 +18,8 @@ class DiskTier : public testing::Test {
   static constexpr uint64_t kOnADisk = 4 * kInAPool;
 
   // Of two owners, each holds every value.
-  explicit DiskTier(size_t owners = 2, bool has_keepers = false)
-      : rig_(owners, 2s, has_keepers, kOnADisk * kSize) {}
+  explicit DiskTier(size_t owners = 2, bool has_keepers = false, uint64_t on_a_disk = kOnADisk)
+      : rig_(owners, 2s, has_keepers, on_a_disk * kSize) {}
 
   static Digest key(uint64_t number) { return {number, number}; }  // All of one shard.
 
@@ -152,16 +152,18 @@ class ALargeValueOnAFullDisk : public DiskTier {
                               [](const owner::DiskRow& row) { return row.value.key; });
   }
 
-  // Its move then waits for a sync.
-  uint64_t begin_to_move_a_pin() {
-    put_small_ones(/*with_pins=*/true);
-    rig_.drive(0).set_holding_syncs(true);
-    put_large_one(/*pin=*/true);
-    uint64_t pin = 15;
-    while (pin < last_ && rows_of(pin) < 2) {
-      pin += 15;
-    }
-    return pin;
+  std::vector<owner::DiskRow> rows_of_pins() {
+    std::vector<owner::DiskRow> pins = rig_.drive(0).rows();
+    std::erase_if(pins, [](const owner::DiskRow& row) { return !row.is_pinned; });
+    return pins;
+  }
+
+  bool are_in_place(const std::vector<owner::DiskRow>& rows) {
+    return std::ranges::all_of(rows, [&](const owner::DiskRow& old) {
+      const owner::DiskRow* now = rig_.drive(0).row_of(old.value.key);
+      return now != nullptr && now->id == old.id && now->runs == old.runs &&
+             rows_of(old.value.key.high) == 1;
+    });
   }
 };
 
@@ -171,101 +173,36 @@ TEST_F(ALargeValueOnAFullDisk, EvictsLittleMoreThanItsSize) {
   EXPECT_GT(count_readable(), last_ - 4 * kLarge);
 }
 
-TEST_F(ALargeValueOnAFullDisk, MovesPinsOnlyAtAStop) {
-  put_among_small_ones(/*with_pins=*/true);
-  EXPECT_FALSE(rig_.drive(0).row_of(key(last_)));
-
-  rig_.owner(0).leave();
-  rig_.pass(2s);
-  EXPECT_TRUE(rig_.drive(0).row_of(key(last_)));
-  for (uint64_t pin = 15; pin < last_; pin += 15) {
-    EXPECT_TRUE(rig_.drive(0).row_of(key(pin)));
+TEST_F(ALargeValueOnAFullDisk, IsWrittenBetweenPinsThatStayInPlace) {
+  put_small_ones(/*with_pins=*/true);
+  const std::vector<owner::DiskRow> pins = rows_of_pins();
+  rig_.drive(0).set_holding_syncs(true);
+  for (const bool pin : {false, true}) {
+    put_large_one(pin);
+    ASSERT_EQ(rows_of(last_), 1);
+    EXPECT_FALSE(rig_.drive(0).row_of(key(last_))->tails.empty());
+    ++last_;
   }
   EXPECT_GT(count_readable(), last_ - 4 * kLarge);
-}
-
-TEST_F(ALargeValueOnAFullDisk, TakesNoPinsRowAtAStopBeforeItsNextIsDurable) {
-  put_among_small_ones(/*with_pins=*/true);
-  const std::vector<owner::DiskRow> before = rig_.drive(0).rows();
-  rig_.drive(0).set_holding_syncs(true);
   rig_.owner(0).leave();
   rig_.pass(2s);
-  for (const owner::DiskRow& old : before) {
-    const auto is_same = [&](const owner::DiskRow& row) {
-      return row.value.id == old.value.id && row.runs == old.runs;
-    };
-    EXPECT_TRUE(!old.is_pinned || std::ranges::any_of(rig_.drive(0).rows(), is_same));
-  }
+  EXPECT_TRUE(are_in_place(pins));
 }
 
-TEST_F(ALargeValueOnAFullDisk, MovesPinsAtOnceIfItIsPinnedItself) {
+TEST_F(ALargeValueOnAFullDisk, OutlastsAPowerCutWithEveryPin) {
   put_small_ones(/*with_pins=*/true);
   put_large_one(/*pin=*/true);
-  EXPECT_EQ(rows_of(last_), 1);
-  for (uint64_t pin = 15; pin < last_; pin += 15) {
-    EXPECT_EQ(rows_of(pin), 1);
-  }
-  EXPECT_GT(count_readable(), last_ - 4 * kLarge);
-}
-
-TEST_F(ALargeValueOnAFullDisk, CostsNoPinInAPowerCutThatKeepsOnlyItsNewRow) {
-  const uint64_t pin = begin_to_move_a_pin();
-  ASSERT_EQ(rows_of(pin), 2);
-  rig_.drive(0).lose_latest_pages_of(value_of(pin).id);
   rig_.drive(1).set_hanging(true);
   rig_.restart(1);
   rig_.restart(0);
-  rig_.drive(0).set_holding_syncs(false);
   rig_.pass(5s);
-  EXPECT_TRUE(has(pin));
+  for (uint64_t pin = 15; pin < last_; pin += 15) {
+    EXPECT_TRUE(has(pin));
+  }
+  EXPECT_TRUE(has(last_));
 }
 
-TEST_F(ALargeValueOnAFullDisk, TakesNoPagesOfARowThatAPowerCutCouldBringBack) {
-  const auto share_pages = [](const owner::DiskRow& pin, const owner::DiskRow& large) {
-    const owner::PageRun taken = pin.runs.front();
-    return std::ranges::any_of(large.runs, [&](owner::PageRun run) {
-      return run.first < taken.first + taken.count && taken.first < run.first + run.count;
-    });
-  };
-  MemoryDrive& drive = rig_.drive(0);
-  while (rig_.owner(0).copies().disk().free_pages() > drive.pages() / 50) {
-    protocol::Commit pin = rig_.reserve(key(++last_), 1).value();
-    pin.pin = true;
-    ASSERT_TRUE(rig_.call(0, pin));
-    put(++last_);
-  }
-  for (uint64_t gap = 2; gap <= last_; gap += 2) {
-    start_erase(gap);
-  }
-  ++last_;
-  drive.set_holding_syncs(true);
-  put_large_one(/*pin=*/true);
-  ASSERT_EQ(rows_of(last_), 0);
-
-  std::vector<owner::DiskRow> synced;
-  for (int syncs = 0; syncs < 10 && drive.row_of(key(last_)) == nullptr; ++syncs) {
-    synced = drive.rows();
-    drive.set_holding_syncs(false);
-    drive.work_for(rig_.owner(0), rig_.now());
-    drive.set_holding_syncs(true);
-    rig_.pass(200ms);
-  }
-  const owner::DiskRow* large = drive.row_of(key(last_));
-  ASSERT_NE(large, nullptr);
-  for (const owner::DiskRow& row : synced) {
-    EXPECT_FALSE(row.is_pinned && share_pages(row, *large));
-  }
-}
-
-TEST_F(ALargeValueOnAFullDisk, LeavesNoRowOfAPinThatEndsAsItMoves) {
-  const uint64_t pin = begin_to_move_a_pin();
-  ASSERT_EQ(rows_of(pin), 2);
-  start_erase(pin);
-  rig_.pass(500ms);
-  EXPECT_EQ(rows_of(pin), 0);
-}
-
-TEST_F(ALargeValueOnAFullDisk, IsWrittenThoughItsFirstMovesFail) {
+TEST_F(ALargeValueOnAFullDisk, IsWrittenThoughItsFirstWriteFails) {
   put_small_ones(/*with_pins=*/true);
   rig_.drive(0).set_full(true);
   put_large_one(/*pin=*/true);
@@ -277,12 +214,13 @@ TEST_F(ALargeValueOnAFullDisk, IsWrittenThoughItsFirstMovesFail) {
 TEST_F(DiskTier, AnEvictionThatAFailoverHasLostIsAskedForAgain) {
   put_more(kOnADisk);
   const owner::DiskCopies& disk = rig_.owner(0).copies().disk();
-  while (disk.evicting().empty()) {
-    put(++last_);
-  }
+  ASSERT_TRUE(rig_.reserve(key(++last_), kSize));
+  ASSERT_FALSE(disk.evicting().empty());
+  const size_t saved = disk.count(owner::DiskStage::kSaved);
   fail_over();
   rig_.pass(2s);
   EXPECT_TRUE(disk.evicting().empty());
+  EXPECT_EQ(disk.count(owner::DiskStage::kSaved), saved);
 }
 
 TEST_F(DiskTier, TheRowsOfValuesThatHaveEndedAreCleared) {
@@ -670,6 +608,57 @@ TEST_F(DiskTier, UnderAWriteLimitTheHoldersWriteTheSameValues) {
   ASSERT_TRUE(has(last_));
   rig_.pass(300ms);
   EXPECT_NE(rig_.drive(1).row_of(key(last_)), nullptr) << "what is read again comes first";
+}
+
+TEST_F(DiskTier, AValueIsChargedOnceWhereverItLies) {
+  const owner::DiskCharge& charge = rig_.owner(0).copies().disk_charge();
+  const uint64_t before = charge.total();
+  const auto charged = [&] { return (charge.total() - before) / owner::disk_pages_for(kSize); };
+  put_more(2 * kInAPool);
+  EXPECT_EQ(charged(), last_);
+  EXPECT_EQ(count_readable(), last_);
+  rig_.owner(0).set_disk_write_limit(1);
+  put_more(kInAPool / 2);
+  EXPECT_GT(report().disk->skipped_bytes, 0);
+  EXPECT_EQ(charged(), last_);
+  start_erase(1);
+  start_erase(last_);
+  EXPECT_EQ(charged(), last_ - 2);
+}
+
+TEST_F(DiskTier, AFullDiskKeepsRoomForWhatItsLimitSkips) {
+  put_more(kOnADisk);
+  rig_.owner(0).set_disk_write_limit(1);
+  rig_.owner(1).set_disk_write_limit(1);
+  put_more(kInAPool / 2);
+  EXPECT_GE(rig_.owner(0).copies().disk().free_pages() * owner::kDiskPageBytes,
+            kInAPool / 2 * kSize);
+}
+
+class ADiskSmallerThanItsPool : public DiskTier {
+ protected:
+  static constexpr uint64_t kFit = kInAPool / 2;
+
+  ADiskSmallerThanItsPool() : DiskTier(2, /*has_keepers=*/false, kFit) {}
+};
+
+TEST_F(ADiskSmallerThanItsPool, RefusesPinsThatItCouldNotWrite) {
+  while (const std::optional<protocol::Commit> slot = rig_.reserve(key(++last_), kSize)) {
+    protocol::Commit pin = *slot;
+    pin.pin = true;
+    rig_.call(0, pin);
+    ASSERT_LE(last_, kFit);
+  }
+  rig_.pass(1s);
+  EXPECT_GE(report().disk->copies, kFit - 1);
+  EXPECT_EQ(count_readable(), last_ - 1);
+}
+
+TEST_F(ADiskSmallerThanItsPool, BoundsNothingOnceItHasFailed) {
+  rig_.drive(0).set_full(true);
+  rig_.drive(1).set_full(true);
+  put_more(kFit * 3 / 2);
+  EXPECT_EQ(count_readable(), last_);
 }
 
 class DiskTierWithAQuota : public DiskTier {

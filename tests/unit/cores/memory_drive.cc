@@ -39,14 +39,6 @@ const DiskRow* MemoryDrive::row_of(const Digest& key) const {
   return found != rows_.end() ? &*found : nullptr;
 }
 
-void MemoryDrive::lose_latest_pages_of(WriteId value) {
-  const auto latest = std::find_if(rows_.rbegin(), rows_.rend(),
-                                   [&](const DiskRow& row) { return row.value.id == value; });
-  for (const owner::PageRun pages : latest->runs) {
-    std::ranges::fill(values_in(pages), WriteId{});
-  }
-}
-
 size_t MemoryDrive::operations_on_pool() const {
   return std::ranges::count(under_way_, true, &Operation::uses_pool);
 }

@@ -24,7 +24,6 @@ class MemoryDrive : public owner::Drive {
   void set_failing(bool fails) { fails_ = fails; }
   void spoil_sector(WriteId value) { unreadable_ = value; }  // Until it is written again.
   void damage(WriteId value) { std::ranges::replace(values_by_page_, value, WriteId{}); }
-  void lose_latest_pages_of(WriteId value);
 
   owner::DiskLabel& label() { return label_; }
   const std::vector<owner::DiskRow>& rows() const { return rows_; }  // The newest is last.

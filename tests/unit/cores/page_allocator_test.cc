@@ -16,7 +16,22 @@ TEST(PageAllocator, TakesAllOfSomeRunsOrNone) {
   EXPECT_EQ(allocator.free_pages(), 90);
 }
 
-TEST(PageAllocator, GivesNoPageTwiceAndKeepsAnAgedDiskNearlyFull) {
+TEST(PageAllocator, FindsOneRowsRunsWheneverTheLongestSuffice) {
+  Random random(1);
+  for (int round = 0; round < 1000; ++round) {
+    PageAllocator allocator(200);
+    for (int count = 0; count < 20; ++count) {
+      std::ignore = allocator.take(PageRuns{{static_cast<uint32_t>(random.below(200)), 1}});
+    }
+    const uint32_t free = allocator.free_pages();
+    const uint32_t most = allocator.most_for_one_row();
+    ASSERT_FALSE(allocator.allocate_for_one_row(most + 1));
+    ASSERT_EQ(allocator.free_pages(), free);
+    ASSERT_LE(allocator.allocate_for_one_row(most).value().size(), kRunsInRow);
+  }
+}
+
+TEST(PageAllocator, GivesNoPageTwiceAndFillsAnAgedDiskToItsLastPage) {
   constexpr uint32_t kPages = 100'000;
   PageAllocator allocator(kPages);
   std::vector<bool> is_taken(kPages);
@@ -34,7 +49,7 @@ TEST(PageAllocator, GivesNoPageTwiceAndKeepsAnAgedDiskNearlyFull) {
     const auto pages = static_cast<uint32_t>(4 + random.next() % 125);
     std::optional<PageRuns> runs;
     while (!(runs = allocator.allocate(pages))) {
-      ASSERT_LT(allocator.free_pages(), kPages / 20);
+      ASSERT_LT(allocator.free_pages(), pages);
       std::swap(values[random.next() % values.size()], values.back());
       flip(values.back(), false);
       allocator.release(values.back());

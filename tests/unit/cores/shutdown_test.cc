@@ -157,7 +157,7 @@ TEST_P(HardStopsAmidClaims, HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom
   }));
 }
 
-TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMakeRoom) {
+TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtHaveRoom) {
   put_more(5 * kInAPool);
   write_nothing_more();
   put_more(32);
@@ -168,8 +168,6 @@ TEST_F(HardStopsWithKeepers, HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMak
   }
   rig_.pass(3s);
   stop_both();
-  EXPECT_FALSE(both_go(1s));
-  rig_.give({.action = protocol::Action::kReclaimDisks});
   ASSERT_TRUE(both_go(30s));
   expect_latest_on_both_disks(32);
 }
@@ -210,21 +208,23 @@ class HardStopsOnSmallDisks : public HardStops {
   HardStopsOnSmallDisks() : HardStops(2, /*has_keepers=*/false, Rig::kPoolBytes / 2) {}
 };
 
-TEST_F(HardStopsOnSmallDisks, WhatNoLapFindsRoomForIsEvicted) {
+TEST_F(HardStopsOnSmallDisks, WhatTheyCannotHoldIsEvictedBeforehand) {
   put_more(kInAPool * 3 / 4);
+  const uint64_t before = count_readable();
+  EXPECT_GT(before, kInAPool / 4);
   stop_both();
   ASSERT_TRUE(both_go(30s));
   rig_.restart(0, {});
   rig_.restart(1, {});
   rig_.pass(5s);
-  EXPECT_GT(count_readable(), kInAPool / 4);
+  EXPECT_EQ(count_readable(), before);
 }
 
 // The parameter is a seed.
 class HardStopsAmongGaps : public HardStopsOnSmallDisks, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(InAnyOrder, HardStopsAmongGaps, testing::Range(0, 100));
 
-TEST_P(HardStopsAmongGaps, PinsOfManySizesMakeWayForALargeOne) {
+TEST_P(HardStopsAmongGaps, PinsOfManySizesLeaveRoomForALargeOne) {
   constexpr std::array<uint32_t, 8> kPages{1, 1, 1, 1, 1, 2, 14, 40};
   const owner::DiskCopies& disk = rig_.owner(0).copies().disk();
   Random random(GetParam());
@@ -240,9 +240,8 @@ TEST_P(HardStopsAmongGaps, PinsOfManySizesMakeWayForALargeOne) {
   }
   put_more(1, /*pin=*/true, 80 * owner::kDiskPageBytes);
   stop_both();
-  const bool meets_bug_850 = GetParam() == 82;  // The large one then stays in memory.
-  ASSERT_EQ(both_go(30s), !meets_bug_850);
-  EXPECT_EQ(disk.pins_in(owner::DiskStage::kSaved), last_ - gaps.size() - (meets_bug_850 ? 1 : 0));
+  ASSERT_TRUE(both_go(30s));
+  EXPECT_EQ(disk.pins_in(owner::DiskStage::kSaved), last_ - gaps.size());
 }
 
 TEST_F(HardStops, AShutdownOutlastsAPauseOfEveryDisk) {

@@ -122,7 +122,9 @@ TEST_F(ValuesOnDisk, LeaveThePoolAloneOnceTheirReadIsAbandoned) {
 TEST(PieceQueue, JoinsTheOldestPiecesNeighboursUpToABuffer) {
   PieceQueue queue;
   for (const PageRun run : {PageRun{11, 1}, {0, 2}, {13, kPiecePages + 1}, {12, 1}, {10, 1}}) {
-    queue.add(std::make_shared<ValueIo>(DiskOpId{}, DiskRow{.runs = {run}}, MutableByteSpan()));
+    const auto size = static_cast<uint32_t>(run.count * kDiskPageBytes);
+    queue.add(std::make_shared<ValueIo>(DiskOpId{}, DiskRow{.value = {.size = size}, .runs = {run}},
+                                        MutableByteSpan()));
   }
   Bytes buffer(kPiecePages * kDiskPageBytes);
   for (const uint32_t pages : {3U, 2U, kPiecePages, 1U}) {

@@ -18,8 +18,7 @@ void FoundVictims::evict(const DiskCopy& found) {
   }
   const Time deadline = context_.now + kTimeToHearOfVictim;
   const auto give_up = [this, value] { on_answer(value, {.is_refused = true}); };
-  // An empty value counts too, since it may be a row that is lacking.
-  questions_[value] = {std::max(found.pages(), 1U), context_.alarms.set(deadline, give_up)};
+  questions_[value] = {found.pages(), context_.alarms.set(deadline, give_up)};
   pages_coming_ += questions_[value].pages;
   lookups_.ask({found.row.value.key}, deadline,
                std::bind_front(&FoundVictims::on_answer, this, value));

@@ -49,8 +49,7 @@ class Shutdown {
 
   void resume();
   void step(bool is_overdue);
-  void write_more(bool is_overdue);
-  void evict(const Copy& copy);
+  void write_more();
   bool are_pins_seen_to(bool is_overdue, bool does_nobody_take) const;
   void close();
   void await_closing();
@@ -71,7 +70,6 @@ class Shutdown {
   Time announced_by_;
   Progress writing_;
   Progress moving_;
-  absl::flat_hash_set<WriteId> evicted_;
   Time until_;  // When the read-backs, the closing or the telling end.
   bool is_all_on_disk_ = false;
   Time next_closing_;

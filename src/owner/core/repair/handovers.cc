@@ -32,7 +32,7 @@ std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& qu
   }
   const Hold copy = copies_.find(value);
   WriteBehind& write_behind = tier_.write_behind();
-  if (write_behind.try_write_ahead(copy, copy->record())) {
+  if (write_behind.try_write_now(copy, copy->record())) {
     return copies_.is_only_in_memory(value) ? std::optional(RowState::kUnwritable) : std::nullopt;
   }
   if (!write_behind.has_repaired_waiting()) {

@@ -7,8 +7,7 @@ namespace poolkv::owner {
 
 void PinsAhead::prepare(Hold copy, const protocol::Repair& repair, Done done) {
   const bool lacks_formers = *repair.must_be_durable || context_.format < Format::k13;
-  if (repair.record.pinned && lacks_formers &&
-      tier_.write_behind().may_push_out_others(repair.record) && context_.drive != nullptr &&
+  if (repair.record.pinned && lacks_formers && context_.drive != nullptr &&
       enforced(Safeguard::kWritePinsAhead)) {
     arrivals_.push_back(
         {std::move(copy), repair, context_.now + kLongestWaitForDurability, std::move(done)});
@@ -19,7 +18,7 @@ void PinsAhead::prepare(Hold copy, const protocol::Repair& repair, Done done) {
 
 void PinsAhead::conclude(const Copy& copy) {
   DiskCopy* row = disk_.find(copy.value.id);
-  if (row != nullptr && row->is_ahead && copy.role != Role::kSaved) {
+  if (row != nullptr && row->is_undecided() && copy.role != Role::kSaved) {
     disk_.end(*row);
   }
 }
@@ -47,7 +46,7 @@ std::optional<bool> PinsAhead::advance(const Arrival& arrival) {
     if (row->stage != DiskStage::kWriting) {
       tier_.want_sync();
     }
-  } else if (tier_.write_behind().try_write_ahead(arrival.copy, record) &&
+  } else if (tier_.write_behind().try_write_now(arrival.copy, record) &&
              disk_.find(record.value.id) == nullptr) {
     return may_stay_in_memory;
   }
