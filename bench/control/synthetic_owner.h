@@ -111,7 +111,7 @@ class SyntheticOwner : private net::LinkEvents {
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
-  void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
+  void on_trouble(const net::Peer& /*peer*/, const Error& /*reason*/) override {}
 
   void on_check_in_reply(LinkId link, const protocol::CheckInReply& check_in_reply);
   void on_update(const protocol::FleetUpdate& update);

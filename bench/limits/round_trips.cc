@@ -72,7 +72,7 @@ class PolledEnd {
       : socket_(std::move(socket)), tls_(nullptr, SSL_free) {
     fcntl(socket_.get(), F_SETFL, O_NONBLOCK);
     if (credentials) {
-      tls_.reset(SSL_new(credentials.context()));
+      tls_.reset(SSL_new(credentials.context().get()));
       POOLKV_CHECK(tls_ && SSL_set_fd(tls_.get(), socket_.get()) == 1);
       SSL_set_read_ahead(tls_.get(), 1);
       SSL_clear_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS);

@@ -1,71 +1,88 @@
 # docs/operating/alerts.md says what to do at each of these.
+# One Prometheus may watch several fleets. So each rule that compares or adds up nodes joins them with
+# poolkv_fleet_info, and judges each fleet by itself.
 groups:
   - name: poolkv
     rules:
       - alert: PoolkvShardsWithoutLeader
-        expr: sum(poolkv_master_shards_led) < max(poolkv_master_shards)
+        expr: >-
+          sum by (fleet) (poolkv_master_shards_led * on (job, instance) group_left (fleet) poolkv_fleet_info)
+          < max by (fleet) (poolkv_master_shards * on (job, instance) group_left (fleet) poolkv_fleet_info)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Some shards have no leader, so their keys can be neither read nor written."
 
       - alert: PoolkvRootWithoutLeader
-        expr: sum(poolkv_master_leads_root) == 0
+        expr: >-
+          sum by (fleet) (poolkv_master_leads_root * on (job, instance) group_left (fleet) poolkv_fleet_info{fleet!=""}) == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "The root has no leader, so no owner can join and no dead one is noticed."
 
       - alert: PoolkvOwnersWithoutLeases
-        expr: count(poolkv_owner_unleased_shards > 0)
+        expr: >-
+          count by (fleet) ((poolkv_owner_unleased_shards > 0) * on (job, instance) group_left (fleet) poolkv_fleet_info)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} owners lack a serving lease on some shards, and cannot serve their keys."
 
       - alert: PoolkvNoMasterToSpare
-        expr: min(poolkv_master_spare_masters) == 0 and max(poolkv_master_laid_out_for_failure) == 1
+        expr: >-
+          min by (fleet) (poolkv_master_spare_masters * on (job, instance) group_left (fleet) poolkv_fleet_info) == 0
+          and max by (fleet) (poolkv_master_laid_out_for_failure * on (job, instance) group_left (fleet) poolkv_fleet_info) == 1
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "One more failure of a master may stop some shards."
 
       - alert: PoolkvOwnersCannotExchangeValues
-        expr: count(poolkv_owner_unreachable_peers > 0)
+        expr: >-
+          count by (fleet) ((poolkv_owner_unreachable_peers > 0) * on (job, instance) group_left (fleet) poolkv_fleet_info)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} owners get no answer from a live owner's data port."
 
       - alert: PoolkvNodesOfAnotherFleet
-        expr: max(poolkv_master_stray_owners) > 0 or max(poolkv_owner_foreign_masters) > 0
+        expr: >-
+          max by (fleet) (poolkv_master_stray_owners * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0
+          or max by (fleet) (poolkv_owner_foreign_masters * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "Some nodes are of another fleet, or cannot join this one."
 
       - alert: PoolkvMasterUnreached
-        expr: poolkv_master_owners_reached < 0.9 * scalar(max(poolkv_master_owners_reached))
+        expr: >-
+          poolkv_master_owners_reached * on (job, instance) group_left (fleet) poolkv_fleet_info
+          < on (fleet) group_left
+          0.9 * max by (fleet) (poolkv_master_owners_reached * on (job, instance) group_left (fleet) poolkv_fleet_info)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Only {{ $value }} owners reach {{ $labels.instance }}, far fewer than other masters."
 
       - alert: PoolkvShardsLost
-        expr: max(poolkv_master_groups_lost) > 0
+        expr: >-
+          max by (fleet) (poolkv_master_groups_lost * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Some shards have stopped, because most of their masters have empty disks."
 
       - alert: PoolkvRollCallWaits
-        expr: count(count by (kind, name) (poolkv_master_roll_call_awaits == 1))
+        expr: >-
+          count by (fleet) (count by (fleet, kind, name) (
+            (poolkv_master_roll_call_awaits == 1) * on (job, instance) group_left (fleet) poolkv_fleet_info))
         for: 30s
         labels: {severity: page}
         annotations:
           summary: >-
             Restarted masters elect nobody while they wait for {{ $value }} nodes, among them
-            {{- range query "topk(12, count by (kind, name) (poolkv_master_roll_call_awaits == 1))" | sortByLabel "name" }}
+            {{- range printf "topk(12, count by (kind, name) (poolkv_master_roll_call_awaits == 1 and on (job, instance) poolkv_fleet_info{fleet=%q}))" $labels.fleet | query | sortByLabel "name" }}
             {{ .Labels.name }} ({{ .Labels.kind }}){{ end }}.
 
       - alert: PoolkvNodeDown
@@ -90,14 +107,16 @@ groups:
           summary: "The disk of {{ $labels.instance }} is full or does not respond."
 
       - alert: PoolkvOwnersSilent
-        expr: sum(poolkv_master_owners{state="silent"}) > 0
+        expr: >-
+          sum by (fleet) (poolkv_master_owners{state="silent"} * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The masters do not hear from {{ $value }} owners."
 
       - alert: PoolkvUnderReplicated
-        expr: sum(poolkv_master_under_replicated) > 0
+        expr: >-
+          sum by (fleet) (poolkv_master_under_replicated * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0
         for: 5m
         labels: {severity: page}
         annotations:
@@ -105,8 +124,8 @@ groups:
 
       - alert: PoolkvPutsRefused
         expr: >-
-          sum(rate(poolkv_owner_puts_total{result="refused"}[5m]))
-          / sum(rate(poolkv_owner_puts_total[5m])) > 0.001
+          sum by (fleet) (rate(poolkv_owner_puts_total{result="refused"}[5m]) * on (job, instance) group_left (fleet) poolkv_fleet_info)
+          / sum by (fleet) (rate(poolkv_owner_puts_total[5m]) * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0.001
         for: 5m
         labels: {severity: page}
         annotations:
@@ -159,8 +178,17 @@ groups:
           summary: "The disk of {{ $labels.instance }} has given errors or wrong bytes."
 
       - alert: PoolkvCredentialsExpiring
-        expr: min(poolkv_credentials_expiry_timestamp_seconds) - time() < 30 * 86400
-        for: 1h
+        expr: >-
+          count by (fleet) ((poolkv_credentials_due_timestamp_seconds < time()) * on (job, instance) group_left (fleet) poolkv_fleet_info)
+        for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The fleet's certificates end within 30 days."
+          summary: "The certificates of {{ $value }} nodes are due for renewal."
+
+      - alert: PoolkvCredentialsUnusable
+        expr: >-
+          count by (fleet) ((poolkv_credentials_bad_files == 1) * on (job, instance) group_left (fleet) poolkv_fleet_info)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes cannot use their new credentials, and would not start again."

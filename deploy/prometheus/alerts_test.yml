@@ -4,6 +4,8 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="f"}', values: 1x150}
       - {series: 'poolkv_master_shards{instance="a"}', values: 48x20}
       - {series: 'poolkv_master_shards_led{instance="a"}', values: 24x20}
       - {series: 'poolkv_master_shards_led{instance="b"}', values: 24 0 24x4 0x13}
@@ -12,22 +14,25 @@ tests:
       - eval_time: 3m
         alertname: PoolkvShardsWithoutLeader
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: Some shards have no leader, so their keys can be neither read nor written.
   - interval: 1m
     input_series:
-      - {series: 'poolkv_owner_puts_total{result="saved"}', values: 0+9900x30}
-      - {series: 'poolkv_owner_puts_total{result="refused"}', values: 0+1x10 110+100x19}
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_owner_puts_total{instance="a",result="saved"}', values: 0+9900x30}
+      - {series: 'poolkv_owner_puts_total{instance="a",result="refused"}', values: 0+1x10 110+100x19}
     alert_rule_test:
       - {eval_time: 10m, alertname: PoolkvPutsRefused}
       - eval_time: 25m
         alertname: PoolkvPutsRefused
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations: {summary: 1% of puts are refused.}
   - interval: 1m
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="f"}', values: 1x150}
       - {series: 'poolkv_master_owners_reached{instance="a"}', values: 0x2 600x10}
       - {series: 'poolkv_master_owners_reached{instance="b"}', values: 0x2 599x2 0x7}
     alert_rule_test:
@@ -36,10 +41,12 @@ tests:
       - eval_time: 8m
         alertname: PoolkvMasterUnreached
         exp_alerts:
-          - exp_labels: {severity: page, instance: b}
+          - exp_labels: {severity: page, fleet: f, instance: b}
             exp_annotations: {summary: "Only 0 owners reach b, far fewer than other masters."}
   - interval: 15s
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="f"}', values: 1x150}
       - {series: 'poolkv_master_leads_root{instance="a"}', values: 1 0 1x7 0x20}
       - {series: 'poolkv_master_leads_root{instance="b"}', values: 0x29}
     alert_rule_test:
@@ -48,11 +55,13 @@ tests:
       - eval_time: 6m
         alertname: PoolkvRootWithoutLeader
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: The root has no leader, so no owner can join and no dead one is noticed.
   - interval: 15s
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="f"}', values: 1x150}
       - {series: 'poolkv_owner_unleased_shards{instance="a"}', values: 0 16 0x7 16x20}
       - {series: 'poolkv_owner_unleased_shards{instance="b"}', values: 0x29}
     alert_rule_test:
@@ -61,25 +70,28 @@ tests:
       - eval_time: 6m
         alertname: PoolkvOwnersWithoutLeases
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: 1 owners lack a serving lease on some shards, and cannot serve their keys.
   - interval: 15s
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="f"}', values: 1x150}
       - {series: 'poolkv_master_spare_masters{instance="a"}', values: 1 0x3 1x4 0x19}
       - {series: 'poolkv_master_spare_masters{instance="b"}', values: 1x29}
-      - {series: 'poolkv_master_laid_out_for_failure', values: 1x29}
+      - {series: 'poolkv_master_laid_out_for_failure{instance="a"}', values: 1x29}
     alert_rule_test:
       - {eval_time: 15s, alertname: PoolkvNoMasterToSpare}
       - {eval_time: 2m, alertname: PoolkvNoMasterToSpare}
       - eval_time: 6m
         alertname: PoolkvNoMasterToSpare
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: One more failure of a master may stop some shards.
   - interval: 15s
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
       - {series: 'poolkv_owner_unreachable_peers{instance="a"}', values: 0 1 0x7 2x20}
     alert_rule_test:
       - {eval_time: 15s, alertname: PoolkvOwnersCannotExchangeValues}
@@ -87,27 +99,29 @@ tests:
       - eval_time: 6m
         alertname: PoolkvOwnersCannotExchangeValues
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: 1 owners get no answer from a live owner's data port.
   - interval: 15s
     input_series:
-      - {series: 'poolkv_master_stray_owners', values: 0 9 0x28}
-      - {series: 'poolkv_owner_foreign_masters', values: 0x8 1x20}
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_master_stray_owners{instance="a"}', values: 0 9 0x28}
+      - {series: 'poolkv_owner_foreign_masters{instance="a"}', values: 0x8 1x20}
     alert_rule_test:
       - {eval_time: 15s, alertname: PoolkvNodesOfAnotherFleet}
       - {eval_time: 2m, alertname: PoolkvNodesOfAnotherFleet}
       - eval_time: 6m
         alertname: PoolkvNodesOfAnotherFleet
         exp_alerts:
-          - exp_labels: {severity: ticket}
+          - exp_labels: {severity: ticket, fleet: f}
             exp_annotations:
               summary: Some nodes are of another fleet, or cannot join this one.
   - name: A fleet of one master is meant to have none to spare
     interval: 15s
     input_series:
-      - {series: poolkv_master_spare_masters, values: 0x29}
-      - {series: poolkv_master_laid_out_for_failure, values: 0x29}
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_master_spare_masters{instance="a"}', values: 0x29}
+      - {series: 'poolkv_master_laid_out_for_failure{instance="a"}', values: 0x29}
     alert_rule_test:
       - {eval_time: 6m, alertname: PoolkvNoMasterToSpare}
   - interval: 1m
@@ -123,13 +137,14 @@ tests:
   - name: Each of the other alerts is silent at first, and fires once its trouble has lasted
     interval: 1m
     input_series:
-      - {series: 'poolkv_master_groups_lost', values: 0x4 3x25}
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_master_groups_lost{instance="a"}', values: 0x4 3x25}
       - {series: 'up{job="poolkv", instance="a"}', values: 1 0 1x3 0x24}
       - {series: 'poolkv_ready{instance="a"}', values: 0 0 1x3 0x24}
       - {series: 'poolkv_master_disk_stalled{instance="a"}', values: 0 1 0x3 1x24}
-      - {series: 'poolkv_master_owners{state="silent"}', values: 1x2 0x2 2x24}
-      - {series: 'poolkv_master_owners{state="live"}', values: 9x30}
-      - {series: 'poolkv_master_under_replicated', values: 9x2 0x2 68x24}
+      - {series: 'poolkv_master_owners{instance="a",state="silent"}', values: 1x2 0x2 2x24}
+      - {series: 'poolkv_master_owners{instance="a",state="live"}', values: 9x30}
+      - {series: 'poolkv_master_under_replicated{instance="a"}', values: 9x2 0x2 68x24}
       - {series: 'poolkv_owner_pinned_bytes{instance="a"}', values: 70x5 90x24}
       - {series: 'poolkv_owner_pool_bytes{instance="a"}', values: 100x30}
       - {series: 'poolkv_owner_oldest_lease_seconds{instance="a"}', values: 0+60x30}
@@ -139,7 +154,7 @@ tests:
       - eval_time: 20m
         alertname: PoolkvShardsLost
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: Some shards have stopped, because most of their masters have empty disks.
       - {eval_time: 1m, alertname: PoolkvNodeDown}
@@ -167,14 +182,14 @@ tests:
       - eval_time: 20m
         alertname: PoolkvOwnersSilent
         exp_alerts:
-          - exp_labels: {severity: ticket}
+          - exp_labels: {severity: ticket, fleet: f}
             exp_annotations:
               summary: The masters do not hear from 2 owners.
       - {eval_time: 1m, alertname: PoolkvUnderReplicated}
       - eval_time: 20m
         alertname: PoolkvUnderReplicated
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: 68 values are short of copies, and repair has not made them good.
       - {eval_time: 1m, alertname: PoolkvPoolMostlyPinned}
@@ -221,20 +236,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: c}
             exp_annotations: {summary: The disk of c has given errors or wrong bytes.}
-  - name: The certificates end on day 30 and one hour
+  - name: One certificate is due after an hour, and its renewal then goes wrong
     interval: 1m
     input_series:
-      - {series: poolkv_credentials_expiry_timestamp_seconds, values: 2595600x150}
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_credentials_due_timestamp_seconds{instance="a"}', values: 3600x150}
+      - {series: 'poolkv_credentials_bad_files{instance="a"}', values: 0 1 0x80 1x60}
     alert_rule_test:
-      - {eval_time: 90m, alertname: PoolkvCredentialsExpiring}
-      - eval_time: 130m
+      - {eval_time: 60m, alertname: PoolkvCredentialsExpiring}
+      - eval_time: 70m
         alertname: PoolkvCredentialsExpiring
         exp_alerts:
-          - exp_labels: {severity: ticket}
+          - exp_labels: {severity: ticket, fleet: f}
+            exp_annotations: {summary: The certificates of 1 nodes are due for renewal.}
+      - {eval_time: 1m, alertname: PoolkvCredentialsUnusable}
+      - eval_time: 100m
+        alertname: PoolkvCredentialsUnusable
+        exp_alerts:
+          - exp_labels: {severity: ticket, fleet: f}
             exp_annotations:
-              summary: The fleet's certificates end within 30 days.
+              summary: 1 nodes cannot use their new credentials, and would not start again.
   - interval: 15s
     input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="f"}', values: 1x150}
       - series: 'poolkv_master_roll_call_awaits{instance="a",kind="master",name="m2"}'
         values: 1 stale _x6 1x20
       - series: 'poolkv_master_roll_call_awaits{instance="a",kind="owner",name="o0"}'
@@ -246,8 +271,40 @@ tests:
       - eval_time: 4m
         alertname: PoolkvRollCallWaits
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, fleet: f}
             exp_annotations:
               summary: >-
                 Restarted masters elect nobody while they wait for 2 nodes, among them
                 m2 (master) o0 (owner).
+  - name: Of two fleets, the smaller is well, the larger loses its leaders, and a new master is of neither
+    interval: 15s
+    input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="large"}', values: 1x30}
+      - {series: 'poolkv_fleet_info{instance="b",fleet="small"}', values: 1x30}
+      - {series: 'poolkv_fleet_info{instance="c"}', values: 1x30}
+      - {series: 'poolkv_master_shards{instance="a"}', values: 48x30}
+      - {series: 'poolkv_master_shards{instance="b"}', values: 48x30}
+      - {series: 'poolkv_master_shards{instance="c"}', values: 0x30}
+      - {series: 'poolkv_master_shards_led{instance="a"}', values: 48x9 0x20}
+      - {series: 'poolkv_master_shards_led{instance="b"}', values: 48x30}
+      - {series: 'poolkv_master_shards_led{instance="c"}', values: 0x30}
+      - {series: 'poolkv_master_leads_root{instance="a"}', values: 1x9 0x20}
+      - {series: 'poolkv_master_leads_root{instance="b"}', values: 1x30}
+      - {series: 'poolkv_master_leads_root{instance="c"}', values: 0x30}
+      - {series: 'poolkv_master_owners_reached{instance="a"}', values: 600x30}
+      - {series: 'poolkv_master_owners_reached{instance="b"}', values: 3x30}
+      - {series: 'poolkv_master_owners_reached{instance="c"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: PoolkvMasterUnreached}
+      - eval_time: 6m
+        alertname: PoolkvShardsWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: page, fleet: large}
+            exp_annotations:
+              summary: Some shards have no leader, so their keys can be neither read nor written.
+      - eval_time: 6m
+        alertname: PoolkvRootWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: page, fleet: large}
+            exp_annotations:
+              summary: The root has no leader, so no owner can join and no dead one is noticed.

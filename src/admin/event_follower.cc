@@ -18,15 +18,6 @@ constexpr Duration kReviewInterval = 500ms;
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kLongSilence = 5s;
 
-std::vector<std::filesystem::file_time_type> times_of_credentials(const std::string& folder) {
-  std::vector<std::filesystem::file_time_type> times;
-  for (const char* name : {"/ca.pem", "/cert.pem", "/key.pem"}) {
-    std::error_code shows_in_the_loading;
-    times.push_back(std::filesystem::last_write_time(folder + name, shows_in_the_loading));
-  }
-  return times;
-}
-
 // Events do not name their fleet, so they are taken only from masters whose status has named it.
 class EventFollower {
  public:
@@ -170,14 +161,7 @@ class EventFollower {
   }
 
   void notice_new_credentials() {
-    const auto times = times_of_credentials(access_.credentials_folder);
-    if (!access_.credentials || times == credentials_written_) {
-      return;
-    }
-    // This fails while the certificate is new and the key is not.
-    if (const auto loaded = net::Credentials::load(access_.credentials_folder)) {
-      credentials_written_ = times;
-      access_.credentials = *loaded;
+    if (const Result<bool> renewed = access_.credentials.renew(); renewed && *renewed) {
       access_.masters = addresses_of_masters();
       connect();
     }
@@ -204,8 +188,6 @@ class EventFollower {
   Access access_;
   const EventListener& listener_;
   MasterStatus known_;  // The latest of the fleet that is followed.
-  std::vector<std::filesystem::file_time_type> credentials_written_ =
-      times_of_credentials(access_.credentials_folder);
   FenceDelay fences_{listener_.take};
   EventMerger merger_{std::bind_front(&FenceDelay::pass, &fences_)};
   std::optional<Session> session_;

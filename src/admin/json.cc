@@ -12,6 +12,15 @@ std::string text_of(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
+Json describe(const protocol::CredentialsStatus& credentials) {
+  if (credentials.ends_at == 0) {
+    return nullptr;
+  }
+  return {{"ends_at", credentials.ends_at},
+          {"due_at", credentials.due_at},
+          {"bad_files", credentials.has_bad_files}};
+}
+
 Json describe(const MasterSummary& master) {
   return {{"name", master.info.name},
           {"state", name_of(master.state)},
@@ -22,7 +31,8 @@ Json describe(const MasterSummary& master) {
           {"leaving", master.info.leaving},
           {"owners_reached", master.reach},
           {"disk_stalled", master.disk_stalled},
-          {"zone", master.zone}};
+          {"zone", master.zone},
+          {"credentials", describe(master.credentials)}};
 }
 
 Json describe(const protocol::DiskReport& disk) {
@@ -75,6 +85,7 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"misses", report.misses},
           {"evictions", report.evictions},
           {"disk", describe(*report.disk)},
+          {"credentials", describe(*report.credentials)},
           {"unleased_shards", report.unleased_shards},
           {"unreachable_peers", report.unreachable_peers},
           {"backlog_us", *report.backlog / 1us},

@@ -22,6 +22,26 @@ void name_some(std::string_view what, const auto& all, Problems& found) {
   }
 }
 
+// A refusal comes first, since all that is said of that master and its groups follows from it.
+void check_credentials(const FleetStatus& status, Problems& found) {
+  for (const MasterSummary& master : status.masters) {
+    const auto refusal = status.refusals.find(master.info.address);
+    if (refusal != status.refusals.end() && master.state == MasterState::kUnreachable) {
+      found.push_back(fmt::format(
+          "the credentials that were given open no link to {}, so it counts as unreachable below, "
+          "though it may be well ({})",
+          master.info.name, refusal->second));
+    }
+  }
+  std::set<std::string> ended;
+  for (const auto& [name, credentials] : status.credentials()) {
+    if (std::time(nullptr) >= credentials.ends_at) {
+      ended.insert(name);
+    }
+  }
+  name_some("nodes whose certificates have expired, so that no new link comes up", ended, found);
+}
+
 // The owners that object to one side have followed the other.
 void check_fork(const FleetStatus& status, Problems& found) {
   const auto side = [&](size_t number) {
@@ -263,6 +283,7 @@ std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
         "back, or found a new fleet with `poolkv-master --format`"};
   }
   Problems found;
+  check_credentials(*this, found);
   check_fork(*this, found);
   check_roll_calls(*this, found);
   check_groups(*this, found);

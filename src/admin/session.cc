@@ -36,9 +36,19 @@ bool Session::has_tried_all() const {
 std::string Session::trouble() const {
   std::string lines;
   for (const auto& [address, reason] : failures_) {
-    lines.append("\n  ").append(address).append(": ").append(reason);
+    lines.append("\n  ").append(address).append(": ").append(reason.message);
   }
   return lines;
+}
+
+Refusals Session::refusals() const {
+  Refusals found;
+  for (const auto& [address, reason] : failures_) {
+    if (reason.code == ErrorCode::kRefused) {
+      found.emplace(address, reason.message);
+    }
+  }
+  return found;
 }
 
 void Session::on_link_up(LinkId link, const net::Peer& peer) {
@@ -63,7 +73,7 @@ void Session::on_link_down(LinkId link) {
   dial_the_unheard();
 }
 
-void Session::on_trouble(const net::Peer& peer, const std::string& reason) {
+void Session::on_trouble(const net::Peer& peer, const Error& reason) {
   failures_[peer.address] = reason;
 }
 

@@ -9,9 +9,11 @@ namespace poolkv::admin {
 struct Access {
   std::vector<std::string> masters;
   net::Credentials credentials;
-  std::string credentials_folder;
   protocol::FleetId fleet{};  // Unless it is zero, the masters of any other are foreign.
 };
+
+// The addresses at which one side has not accepted the other's credentials, each with the reason.
+using Refusals = std::map<std::string, std::string>;
 
 // An operator's links to every master, run by the calling thread.
 class Session : private net::LinkEvents {
@@ -34,12 +36,13 @@ class Session : private net::LinkEvents {
   size_t connected() const { return up_.size(); }
   bool has_tried_all() const;   // Each master is connected, or has failed to.
   std::string trouble() const;  // Those failures, one on each line.
+  Refusals refusals() const;
 
  private:
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
-  void on_trouble(const net::Peer& peer, const std::string& reason) override;
+  void on_trouble(const net::Peer& peer, const Error& reason) override;
   void discover(LinkId from, const protocol::MasterStatus& status);
   void dial_the_unheard();
 
@@ -47,7 +50,7 @@ class Session : private net::LinkEvents {
   std::map<LinkId, net::Peer> up_;
   std::map<LinkId, MasterId> disks_;           // Of those that have answered.
   std::vector<protocol::MasterInfo> masters_;  // All that any answer has named.
-  std::map<std::string, std::string> failures_;
+  std::map<std::string, Error> failures_;
   net::EventLoop loop_;
   net::Links links_;
 };

@@ -86,7 +86,8 @@ MasterSummary summarize(const protocol::MasterInfo& info,
           .outdated = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_outdated)),
           .behind = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_behind)),
           .objectors = answer->objectors,
-          .zone = *answer->zone};
+          .zone = *answer->zone,
+          .credentials = *answer->credentials};
 }
 
 void sum_copies(const std::vector<MasterStatus>& answers,
@@ -291,6 +292,10 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) try {
          Clock::now() < start + patience) {
     session.send_to_all(protocol::AskStatus{});
   }
+  if (answers.empty() && !session.refusals().empty()) {
+    return Error{ErrorCode::kRetry,
+                 "these credentials open no link to a master" + session.trouble()};
+  }
   if (answers.empty()) {
     return Error{ErrorCode::kRetry,
                  "no master answers; check that they run, their addresses and the credentials" +
@@ -301,7 +306,7 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) try {
   }
   std::set<std::string> strangers = find_strangers(access.masters, answers, found_at);
   drop_clones(answers, found_at);
-  Survey survey{std::move(answers), std::move(strangers)};
+  Survey survey{std::move(answers), std::move(strangers), session.refusals()};
   Result<> checked = check_not_stray(access.masters, survey);
   if (checked) {
     checked = check_not_claimed(survey.answers);
@@ -341,12 +346,22 @@ std::string_view name_of(OwnerState state) {
   }
 }
 
-std::string name_of(protocol::FleetId fleet) {
-  return fmt::format("{:016x}", raw(fleet));
-}
-
 std::string_view FleetStatus::state_of(const protocol::Member& owner) const {
   return is_being_removed(owner) ? "removing" : name_of(owner.state);
+}
+
+std::multimap<std::string, protocol::CredentialsStatus> FleetStatus::credentials() const {
+  std::multimap<std::string, protocol::CredentialsStatus> all;
+  for (const MasterSummary& master : masters) {
+    all.emplace(master.info.name, master.credentials);
+  }
+  for (const protocol::OwnerStatus& owner : owners) {
+    if (is_present(owner)) {
+      all.emplace(owner.member.identity.name, *owner.report.credentials);
+    }
+  }
+  std::erase_if(all, [](const auto& node) { return node.second.ends_at == 0; });
+  return all;
 }
 
 const MasterStatus* answer_of(const std::vector<MasterStatus>& answers,
@@ -447,7 +462,12 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
 
 Result<FleetStatus> fetch_status(const Access& access, Duration patience) {
   const auto survey = ask_every_master(access, patience);
-  return survey ? Result<FleetStatus>(combine(survey->answers, survey->strangers)) : survey.error();
+  if (!survey) {
+    return survey.error();
+  }
+  FleetStatus status = combine(survey->answers, survey->strangers);
+  status.refusals = survey->refusals;
+  return status;
 }
 
 Result<Survey> fetch_survey(const Access& access, Duration patience) {

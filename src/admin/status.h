@@ -13,6 +13,7 @@ struct Survey {
   // The masters on the operator's list that no answer knows of, and whose disks were not heard: by
   // name if an empty disk answered there, and otherwise by address.
   std::set<std::string> strangers;
+  Refusals refusals;
 };
 
 using Fork =
@@ -32,8 +33,9 @@ struct MasterSummary {
   uint32_t reach = 0;          // Owners whose links to it work both ways.
   uint32_t outdated = 0;       // Groups in which it has no leader, and lacks a change of members.
   uint32_t behind = 0;         // Likewise, but it lacks only writes that owners have seen.
-  std::vector<std::string> objectors;  // See MasterStatus.
-  std::string zone;                    // Known only while it answers.
+  std::vector<std::string> objectors;       // See MasterStatus.
+  std::string zone;                         // Known only while it answers.
+  protocol::CredentialsStatus credentials;  // Likewise.
 };
 
 struct FleetStatus {
@@ -43,6 +45,7 @@ struct FleetStatus {
   std::vector<protocol::NamespaceStatus> namespaces;
   std::set<std::string> foreign_masters;  // Of another fleet. They count for nothing else here.
   std::set<std::string> masters_at_odds;  // Pairs that refuse each other's cluster ids.
+  Refusals refusals;
   std::set<std::string> foreign_owners;
   std::set<std::string> joining_owners;  // Linked to a master, but of no fleet yet.
   bool root_has_leader = false;          // Without one, the owners' reports are empty.
@@ -75,6 +78,9 @@ struct FleetStatus {
   // As the operator is told it: "removed" only once the fence holds.
   std::string_view state_of(const protocol::Member& owner) const;
 
+  // Those of the masters that answer and of the present owners, by name. Empty without TLS.
+  std::multimap<std::string, protocol::CredentialsStatus> credentials() const;
+
   // What an operator should look into, in sentences. None means healthy. Each owner must have
   // given proof of life, over a link that still stands, and no longer ago than `proof_within`.
   std::vector<std::string> problems(Duration proof_within = 1h) const;
@@ -89,7 +95,7 @@ inline bool is_present(const protocol::OwnerStatus& owner) {
 
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
-std::string name_of(protocol::FleetId fleet);
+using protocol::name_of;
 
 // That of the disk which has the master's name, or else of one that could take it. Null if none
 // does.

@@ -102,10 +102,32 @@ void check_owners_disks(const FleetStatus& status, Warnings& found) {
   }
 }
 
+void check_renewals(const FleetStatus& status, Warnings& found) {
+  std::vector<std::string> due;
+  std::vector<std::string> with_bad_files;
+  for (const auto& [name, credentials] : status.credentials()) {
+    if (std::time(nullptr) >= credentials.due_at) {
+      due.push_back(name);
+    }
+    if (credentials.has_bad_files) {
+      with_bad_files.push_back(name);
+    }
+  }
+  if (!due.empty()) {
+    found.push_back(fmt::format("nodes whose certificates are due for renewal: {}", some_of(due)));
+  }
+  if (!with_bad_files.empty()) {
+    found.push_back(fmt::format(
+        "nodes that cannot use their new credentials, and would not start (their logs say why): {}",
+        some_of(with_bad_files)));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> FleetStatus::warnings() const {
   Warnings found;
+  check_renewals(*this, found);
   check_backlogs(*this, found);
   check_owners_disks(*this, found);
   if (settings.replicas > 1) {

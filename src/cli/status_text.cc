@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/dates.h"
 #include "service/units.h"
 
 namespace poolkv::cli {
@@ -126,6 +127,12 @@ std::string totals(const admin::FleetStatus& status) {
     table.push_back({"disks", disks_text(disks, hits)});
   }
   table.push_back({"masters", tolerance(status)});
+  if (const auto nodes = status.credentials(); !nodes.empty()) {
+    const auto& [name, first] =
+        *std::ranges::min_element(nodes, {}, [](const auto& node) { return node.second.ends_at; });
+    table.push_back({"tls", fmt::format("the first certificate ends on {}, at {}",
+                                        format_date(first.ends_at), name)});
+  }
   table.push_back(
       {"fleet", status.fleet != protocol::FleetId{} ? admin::name_of(status.fleet) : "-"});
   return lay_out(table);

@@ -21,7 +21,7 @@ Result<admin::Access> access_by_address(const std::vector<std::string>& masters,
   if (!parsed || !loaded) {
     return parsed ? loaded.error() : parsed.error();
   }
-  return admin::Access{service::addresses_of(*parsed), *loaded, credentials};
+  return admin::Access{service::addresses_of(*parsed), *loaded};
 }
 
 }  // namespace

@@ -164,6 +164,7 @@ struct MasterStatus {
   // The disks that it has links to. A former host may be among them, which no tool would ask.
   HintSince<Format::k12, std::vector<MasterId>> linked;
   HintSince<Format::k12, bool> has_lost_groups;  // By its own census.
+  HintSince<Format::k13, CredentialsStatus> credentials;
 };
 
 enum class EventKind : uint8_t {

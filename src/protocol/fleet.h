@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cinttypes>
+#include <cstdio>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,7 @@
 #include "base/format.h"
 #include "base/ids.h"
 #include "consensus/recovery/commit_history.h"
+#include "protocol/credentials.h"
 #include "protocol/disk.h"
 #include "protocol/quotas.h"
 #include "protocol/reclaim.h"
@@ -52,6 +55,13 @@ constexpr size_t voters_of_a_shard(const Settings& settings, size_t masters) {
 
 // Tells a fleet from one that was founded later at the same addresses. Zero until it is known.
 enum class FleetId : uint64_t {};
+
+// Sixteen hexadecimal digits.
+inline std::string name_of(FleetId fleet) {
+  std::array<char, 17> digits{};
+  std::snprintf(digits.data(), digits.size(), "%016" PRIx64, raw(fleet));
+  return digits.data();
+}
 
 inline FleetId fleet_id(const Settings& settings) {
   return FleetId{settings.secret == DigestSecret{} ? 0 : digest_of("", settings.secret).low};
@@ -155,6 +165,7 @@ struct OwnerReport {
   HintSince<Format::k11, uint64_t> unreclaimed_copies;  // Inherited, and yet to be decided.
   HintSince<Format::k11, bool> awaits_order;            // To reclaim its disk.
   HintSince<Format::k11, DiskReport> disk;
+  HintSince<Format::k13, CredentialsStatus> credentials;
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large

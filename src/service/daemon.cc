@@ -14,6 +14,7 @@
 #include "net/io/from_kernel.h"
 #include "net/io/socket.h"
 #include "service/config_file.h"
+#include "service/credentials_watcher.h"
 #include "service/log_sink.h"
 
 namespace poolkv::service {
@@ -94,6 +95,7 @@ Result<Endpoints> open_endpoints(const DaemonOptions& options) {
       return loaded.error();
     }
     endpoints.credentials = *loaded;
+    endpoints.credentials_watcher = watch_credentials(*loaded);
   }
   const bool open = endpoints.credentials || options.insecure;
   if (auto done = open_port("--listen", options.listen, open, endpoints.listening); !done) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <thread>
 
 #include "net/io/event_loop.h"
 #include "net/tls/credentials.h"
@@ -51,6 +52,7 @@ struct Endpoints {
   Fd listening;
   Fd http;
   net::Credentials http_credentials;  // None on loopback, or with --plain-http.
+  std::jthread credentials_watcher;
 };
 
 // Keeps these for StopSignals, in this thread and those that it starts.

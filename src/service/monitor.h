@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "protocol/fleet.h"
 #include "service/daemon.h"
 #include "service/http_server.h"
 #include "service/metrics.h"
@@ -12,6 +13,7 @@ namespace poolkv::service {
 struct Vitals {
   std::function<Time()> last_turn;  // Of its main thread. This must wait for no lock of that one.
   std::function<bool()> is_ready;
+  std::function<protocol::FleetId()> fleet;
   std::function<void(Metrics&)> collect;
   HttpRoutes pages;  // Any besides the usual three.
 };

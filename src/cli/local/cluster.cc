@@ -50,7 +50,7 @@ Result<admin::Access> Cluster::access() const {
   if (!loaded) {
     return loaded.error();
   }
-  admin::Access access{.credentials = *loaded, .credentials_folder = credentials};
+  admin::Access access{.credentials = *loaded};
   for (const Node& master : masters) {
     access.masters.push_back(master.address);
   }

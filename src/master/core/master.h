@@ -59,6 +59,7 @@ class Master : public consensus::Application {
   Absentees absentees() const;
 
   void set_zone(std::string zone) { zone_ = std::move(zone); }
+  void set_credentials(const protocol::CredentialsStatus& status) { credentials_ = status; }
   void set_stop_intent(protocol::StopIntent intent) { stop_intent_ = intent; }
   void set_spread_from(size_t owners) { context_.spread_from = owners; }
   // The masters on the command line, which does not go back in time with the disk.
@@ -97,6 +98,7 @@ class Master : public consensus::Application {
 
   std::string name_;
   std::string zone_;
+  protocol::CredentialsStatus credentials_;
   protocol::StopIntent stop_intent_;
   DigestSecret fresh_secret_;
   Context context_;

@@ -155,8 +155,13 @@ service::Vitals HealthReporter::for_monitor(service::HttpRoutes pages) {
     const std::lock_guard lock(mutex_);
     return status_.caught_up;
   };
+  const auto fleet = [this] {
+    const std::lock_guard lock(mutex_);
+    return status_.fleet;
+  };
   return {.last_turn = [this] { return next_update_.load() - kUpdateInterval; },
           .is_ready = is_ready,
+          .fleet = fleet,
           .collect = [this](service::Metrics& metrics) { collect(metrics); },
           .pages = std::move(pages)};
 }

@@ -74,6 +74,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
   set_time_slice(kBriefSlice);
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
+    server.set_credentials(endpoints.credentials.status());
     vitals.update(server, Clock::now());
     summoner.poll(server.master(), Clock::now());
     if (is_at_gate && gate.opens(Clock::now())) {

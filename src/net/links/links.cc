@@ -23,13 +23,20 @@ Error trouble(std::string what) {
   return {ErrorCode::kSystem, std::move(what)};
 }
 
+Error wrong_role(std::optional<Role> proved, Role needed) {
+  return {ErrorCode::kRefused,
+          fmt::format("the certificate {}, and this link needs the {}'s",
+                      proved ? fmt::format("is the {}'s", name_of(*proved)) : "names no role",
+                      name_of(needed))};
+}
+
 }  // namespace
 
-void LinkEvents::on_trouble(const Peer& peer, const std::string& reason) {
+void LinkEvents::on_trouble(const Peer& peer, const Error& reason) {
   const bool routine = peer.role == Role::kOperator;  // The tool hangs up when it is done.
   spdlog::log(routine ? spdlog::level::debug : spdlog::level::warn, "link {} {}{}{}: {}",
               peer.side == Side::kDialer ? "to" : "from", peer.name,
-              peer.name.empty() ? "" : " at ", peer.address, reason);
+              peer.name.empty() ? "" : " at ", peer.address, reason.message);
 }
 
 Links::Links(EventLoop& loop, Handshake self, Credentials credentials, LinkEvents& events)
@@ -149,9 +156,10 @@ LinkId Links::add(Fd socket, const Peer& peer) {
   // One count for the whole process, since a link keeps its id when it moves.
   static std::atomic<uint64_t> links_made = 0;
   const LinkId id{++links_made};
+  const Admission admission(credentials_);
   const auto link =
       std::make_shared<Link>(Stream(std::move(socket), peer.side, credentials_), peer.side);
-  insert(id, {link, peer});
+  insert(id, {link, peer, admission});
   if (peer.side == Side::kDialer) {
     link->send(encode_handshake(handshake()));
   }
@@ -249,6 +257,9 @@ Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
   if (theirs->role != needed || !entry.link->peer_may_act_as(needed)) {
     return trouble("it does not have the fleet's " + std::string(name_of(needed)) + " credentials");
   }
+  if (credentials_ && !may_act_as(credentials_.role(), self_.role)) {
+    return wrong_role(credentials_.role(), self_.role);  // The other side will only hang up.
+  }
   entry.peer.role = theirs->role;
   entry.peer.name = theirs->name;
   if (!format) {
@@ -268,11 +279,14 @@ Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
 }
 
 void Links::tick() {
+  const Time now = Clock::now();
   for (auto& [id, entry] : entries_) {
     Link& link = *entry.link;
     entry.silent_ticks = link.take_heard() ? 0 : entry.silent_ticks + 1;
     ++entry.ticks_without_frame;
-    if (link.is_connecting() && entry.silent_ticks >= kTicksToConnect) {
+    if (entry.admission.has_lapsed(now)) {
+      link.fail(trouble("ca.pem has dropped an authority, so it must shake hands again"));
+    } else if (link.is_connecting() && entry.silent_ticks >= kTicksToConnect) {
       link.fail(trouble("cannot connect: no answer" + advice_on_source()));
     } else if (!entry.up && entry.ticks_without_frame >= kTicksToGreet) {
       link.fail(trouble("it did not greet in time"));
@@ -301,11 +315,11 @@ void Links::remove(LinkId id, const Error& reason) {
 void Links::report(const Peer& peer, const Error& reason) {
   if (peer.side == Side::kDialer) {
     if (dialer_.ended(peer.address, reason.message)) {
-      events_.on_trouble(peer, reason.message);
+      events_.on_trouble(peer, reason);
     }
   } else if (const Time now = Clock::now(); now >= next_report_) {
     next_report_ = now + kReportInterval;
-    events_.on_trouble(peer, reason.message);
+    events_.on_trouble(peer, reason);
   }
 }
 

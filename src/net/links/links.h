@@ -40,7 +40,7 @@ class LinkEvents {
   virtual void on_link_down(LinkId link) = 0;                // Once for each link that was up.
 
   // Why a link ended or never came up, without repeats. It is logged, unless this is overridden.
-  virtual void on_trouble(const Peer& peer, const std::string& reason);
+  virtual void on_trouble(const Peer& peer, const Error& reason);
 };
 
 // Frames arrive whole and in order, or the link goes down. A link also goes down when it has been
@@ -76,6 +76,7 @@ class Links {
   struct Entry {
     std::shared_ptr<Link> link;
     Peer peer;
+    Admission admission;
     bool up = false;
     Links* moving_to = nullptr;
     uint64_t ticks = 0;

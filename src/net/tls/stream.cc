@@ -31,18 +31,6 @@ bool would_block(int kind) {
   return kind == SSL_ERROR_WANT_READ || kind == SSL_ERROR_WANT_WRITE;
 }
 
-std::optional<Role> role_in(const X509* certificate) {
-  std::array<char, 32> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
-                            name.size());
-  for (const Role role : kRoles) {
-    if (name_of(role) == name.data()) {
-      return role;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Stream::Stream(Fd socket, Side side, const Credentials& credentials)
@@ -50,7 +38,7 @@ Stream::Stream(Fd socket, Side side, const Credentials& credentials)
   if (!credentials) {
     return;
   }
-  tls_.reset(SSL_new(credentials.context()));
+  tls_.reset(SSL_new(credentials.context().get()));
   POOLKV_CHECK(tls_ && SSL_set_fd(tls_.get(), fd()) == 1);
   if (side == Side::kDialer) {
     SSL_set_connect_state(tls_.get());
@@ -83,9 +71,7 @@ Result<uint32_t> Stream::handshake() {
 }
 
 bool Stream::peer_may_act_as(Role role) const {
-  // A master asks the others as an operator would, for its status page.
-  return !authenticated_ || peer_role_ == role ||
-         (peer_role_ == Role::kMaster && role == Role::kOperator);
+  return !authenticated_ || may_act_as(peer_role_, role);
 }
 
 void Stream::export_key(std::string_view label, MutableByteSpan key) const {
@@ -151,9 +137,9 @@ Error Stream::tls_failure(int kind) const {
   if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
     message += std::string(" (") + X509_verify_cert_error_string(verdict) + ")";
   }
-  return {ErrorCode::kSystem,
-          message + (has_read_ ? "; the network has damaged the connection"
-                               : "; both sides need credentials of the same fleet")};
+  return has_read_ ? Error{ErrorCode::kSystem, message + "; the network has damaged the connection"}
+                   : Error{ErrorCode::kRefused,
+                           message + "; both sides need credentials of the same fleet"};
 }
 
 }  // namespace poolkv::net

@@ -14,7 +14,8 @@ namespace poolkv::net {
 enum class Side : uint8_t { kDialer, kListener };
 
 // A connected, non-blocking socket: mutual TLS 1.3 if there are credentials, else plain TCP.
-// One thread at a time. After an error it is good for nothing.
+// One thread at a time. After an error it is good for nothing. The error is kRefused if either side
+// has not accepted the other's credentials.
 class Stream {
  public:
   Stream(Fd socket, Side side, const Credentials& credentials);

@@ -76,9 +76,7 @@ Channel::Channel(Fd socket, net::Side side, const net::Address& remote, Incarnat
                  Context& context)
     : context_(context),
       side_(side),
-      stream_(std::move(socket), side_,
-              context.options.credentials != nullptr ? *context.options.credentials
-                                                     : net::Credentials()),
+      stream_(std::move(socket), side_, context.credentials()),
       ours_{.speaker = context.self,
             .wanted = wanted,
             .local = net::local_address(stream_.fd()).endpoint(),

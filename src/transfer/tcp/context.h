@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "net/tls/credentials.h"
 #include "transfer/policy/backlog_meter.h"
 #include "transfer/tcp/io_thread_pool.h"
 #include "transfer/tcp/tcp_transport.h"
@@ -33,6 +34,9 @@ class Context {
   bool start_needed_threads();  // See IoThread::start_if_needed.
   void stop_crews();
 
+  net::Credentials credentials() const {
+    return options.credentials != nullptr ? *options.credentials : net::Credentials();
+  }
   Duration backlog() const { return std::max(sending.backlog(), storing.backlog()); }
 
   TransportEvents& events;

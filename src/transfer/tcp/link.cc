@@ -46,7 +46,8 @@ void Link::wake() {
 }
 
 void Link::wake_if_due(Time now) {
-  if (now >= due_.load()) {
+  const bool lapses = admission_.has_lapsed(now) && !has_lapsed_.exchange(true);
+  if (lapses || now >= due_.load()) {
     wake();
   }
 }
@@ -177,7 +178,7 @@ void Link::end_short_turn(bool finished) {
 }
 
 Link::Next Link::turn() {
-  if (!prepare() || !channel_ || outbox_.size() > kMaxOutboxBytes) {
+  if (!prepare() || !channel_ || has_lapsed_ || outbox_.size() > kMaxOutboxBytes) {
     return Next::kClose;
   }
   if (!is_secure_) {

@@ -81,6 +81,8 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   void move_to(IoThread& thread);
   void close();
 
+  const net::Admission admission_{context_.credentials()};
+  std::atomic<bool> has_lapsed_ = false;
   size_t signed_bytes_ = 0;  // At the front of the outbox.
   bool is_secure_ = false;
   bool is_busy_ = false;

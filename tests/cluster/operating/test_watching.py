@@ -62,6 +62,7 @@ def test_every_panel_of_the_dashboard_gets_figures_from_prometheus(cluster, stor
     address = f"127.0.0.1:{free_port()}"
     flags = [f"--config.file={tmp_path}/config", f"--storage.tsdb.path={tmp_path}/data"]
     panels = json.loads((ROOT / "deploy/grafana/dashboard.json").read_text())["panels"]
+    fleet = cluster.status()["fleet"]
 
     def is_ready():
         with suppress(OSError), urllib.request.urlopen(f"http://{address}/-/ready"):
@@ -72,7 +73,8 @@ def test_every_panel_of_the_dashboard_gets_figures_from_prometheus(cluster, stor
         store.put(key, b"value")
         read(store, key)
         read(store, "no such key")
-        query = urllib.parse.urlencode({"query": expression.replace("$__rate_interval", "1m")})
+        expression = expression.replace("$__rate_interval", "1m").replace("$fleet", fleet)
+        query = urllib.parse.urlencode({"query": expression})
         with urllib.request.urlopen(f"http://{address}/api/v1/query?{query}") as response:
             series = json.load(response)["data"]["result"]
         return series and all(one["value"][1] != "NaN" for one in series)
@@ -138,3 +140,20 @@ def test_the_map_of_600_hosts_fits_a_screen_and_names_are_only_text(cluster, pag
     expect(page.locator("#detail")).to_contain_text("<b>77 at ")
     expect(page.locator("#namespaces tr", has_text="<b>tenant")).to_contain_text("1 KiB")
     expect(page.locator("#map b, #namespaces b")).to_have_count(0)
+
+
+def test_each_node_tells_its_fleet_even_after_a_restart_without_a_quorum(start_cluster):
+    """The alerts on lost leaders go by it."""
+    cluster = start_cluster(owners=2, pool_mib=16)
+    series = f'poolkv_fleet_info{{fleet="{cluster.status()["fleet"]}"}} 1'
+
+    def tells(node):
+        with suppress(OSError):
+            return series in node.fetch("/metrics")
+        return False
+
+    wait_until(lambda: all(map(tells, cluster.masters + cluster.owners)), "all tell it")
+    for master in cluster.masters:
+        master.kill()
+    cluster.masters[0].restart()
+    wait_until(lambda: tells(cluster.masters[0]), "it tells it again")

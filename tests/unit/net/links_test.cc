@@ -17,8 +17,10 @@ class Fleet {
   explicit Fleet(int days = 1) { EXPECT_TRUE(issue_credentials(folder_, days)); }
   ~Fleet() { std::filesystem::remove_all(folder_); }
 
+  // As a process has them that was started while even the expired ones held.
   Credentials of(Role role) const {
-    return *Credentials::load(folder_ + "/" + std::string(name_of(role)));
+    return *Credentials::load(folder_ + "/" + std::string(name_of(role)),
+                              std::time(nullptr) - 36 * 3600);
   }
 
  private:
@@ -47,7 +49,7 @@ struct End : LinkEvents {
     return as_text(payload) != "garbage";
   }
   void on_link_down(LinkId) override { ++downs; }
-  void on_trouble(const Peer&, const std::string& reason) override { trouble += reason + "\n"; }
+  void on_trouble(const Peer&, const Error& reason) override { trouble += reason.message + "\n"; }
 
   Links links;
   Links* home = nullptr;
