@@ -165,26 +165,32 @@ enum class Safeguard {
   kCountOnlyReachable,  // Copies that hardly any owner can reach are missing,
   kSpareHalves,         // but not those that half of them can.
   // A disk that outlives its owner.
-  kDoubtUnclosedDisk,      // After a roll call only an order reclaims a disk that was not closed,
-  kDoubtOldDisk,           // or not by the last run.
-  kKeepDoubt,              // No restart ends that doubt.
-  kKeepRowsOfPool,         // It costs no row of a value that the pool has kept.
-  kAwaitUnreadDisk,        // A disk that cannot be read may still have last copies,
-  kAwaitBesideStandIn,     // even while another is used in its place.
-  kCheckDiskWriter,        // Only the disk of an awaited run ends that wait,
-  kSignNoStandIn,          // and no other gets such a label meanwhile.
-  kTellOfUnusedDisk,       // No heir looks for the disk of a run that had none.
-  kCheckDiskMark,          // A disk with fewer syncs than the root has heard of is an old copy.
-  kEraseOnlyOwnFleets,     // A disk is erased only if its own fleet was outlived.
-  kSyncOnlyInPlace,        // A sync fails if the next run would not find the files.
-  kWriteOutBeforeGoing,    // An owner leaves its values to its disk only when they are all there,
-  kMovePinsAtShutdown,     // and its pins only if no other machine takes them.
-  kReadBackForOthers,      // No owner counts on a closed disk for a copy that was not read first.
-  kReadBackForAbsent,      // That is all that it shares with a holder which does not answer,
-  kNoteLateRepairs,        // but for what repair has brought that one since.
-  kDoubtRecordsAfterLoss,  // Without masters, no record counts that is older than a death.
-  kWriteInLaps,            // What has found no room on that disk is tried again.
-  kClaimTwinsAtShutdown,   // A disk that is in doubt holds up no shutdown.
+  kDoubtUnclosedDisk,     // After a roll call only an order reclaims a disk that was not closed,
+  kDoubtOldDisk,          // or not by the last run.
+  kKeepDoubt,             // No restart ends that doubt.
+  kKeepRowsOfPool,        // It costs no row of a value that the pool has kept.
+  kAwaitUnreadDisk,       // A disk that cannot be read may still have last copies,
+  kAwaitBesideStandIn,    // even while another is used in its place.
+  kCheckDiskWriter,       // Only the disk of an awaited run ends that wait,
+  kSignNoStandIn,         // and no other gets such a label meanwhile.
+  kTellOfUnusedDisk,      // No heir looks for the disk of a run that had none.
+  kCheckDiskMark,         // A disk with fewer syncs than the root has heard of is an old copy.
+  kEraseOnlyOwnFleets,    // A disk is erased only if its own fleet was outlived.
+  kSyncOnlyInPlace,       // A sync fails if the next run would not find the files.
+  kWriteOutBeforeGoing,   // An owner leaves its values to its disk only when they are all there,
+  kMovePinsAtShutdown,    // and its pins only if no other machine takes them.
+  kReadBackForOthers,     // No owner counts on a closed disk for a copy that was not read first.
+  kReadBackForAbsent,     // That is all that it shares with a holder which does not answer,
+  kNoteLateRepairs,       // but for what repair has brought that one since.
+  kWriteInLaps,           // What has found no room on that disk is tried again.
+  kClaimTwinsAtShutdown,  // A disk that is in doubt holds up no shutdown.
+  kWriteUndecided,        // A stop writes undecided copies too.
+  // An owner that stops without a sound disk.
+  kEndReceiptsAtFence,    // A receipt ends when its holder is fenced,
+  kEndReceiptsOffRecord,  // or is off the record.
+  kKeepReceipts,          // It lasts as long as the pool.
+  kRecordBeforeWord,      // An heir with a receipt gives no word before it has the record.
+  kTrustOnlyDisks,        // On a record that may be old, only a holder with a sound disk counts.
   // Last copies. Short of force, the root gives up none
   kGuardRemovals,      // for an order,
   kGuardLeftDisks,     // or for a successor that leaves a disk behind,

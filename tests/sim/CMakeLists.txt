@@ -7,7 +7,7 @@ add_executable(poolkv-sim backups.cc clears.cc data_network.cc graceful_stops.cc
                           disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc unusable_disks.cc
                           lineage.cc master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
-                          quotas.cc simulation.cc upgrade.cc worker.cc world.cc zones.cc)
+                          quotas.cc simulation.cc stops_without_masters.cc upgrade.cc worker.cc world.cc zones.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -50,6 +50,9 @@ if(POOLKV_SABOTAGE)
     check-loads revoke-on-disk clear-disk-rows void-disk-grants abandon-overdue
     hold-busy-pages drop-only-written evict-disk-by-commit scrub-disk
     outwait-silent-disks end-only-mismatches write-out-before-going move-pins-at-shutdown)
+  sim_catches("--disks --kept-pools --seeds 2000"
+    write-undecided read-back-for-others keep-receipts end-receipts-at-fence
+    end-receipts-off-record record-before-word trust-only-disks)
   sim_catches("--disks --backups --seeds 500"
     doubt-unclosed-disk doubt-old-disk keep-doubt)
   sim_catches("--disks --clears --seeds 500" clear-on-disk)

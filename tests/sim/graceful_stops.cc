@@ -44,10 +44,8 @@ void Simulation::stop_an_owner_among_mishaps() {
   const OwnerProcess& drained = *others[world_.random.below(others.size())];
   world_.log("draining " + drained.name() + ", and then stopping " + leaver.name());
   if (world_.chance(0.7)) {
-    for (const MasterProcess* master : cluster_.master_hosts()) {
-      network_.cut_both_ways(*master, leaver);
-      network_.cut_both_ways(*master, drained);
-    }
+    cut_from_masters(leaver);
+    cut_from_masters(drained);
   }
   operator_.order(protocol::Action::kDrainOwner, drained.name());
   world_.run_for(world_.between(0s, 2s));

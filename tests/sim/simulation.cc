@@ -146,6 +146,10 @@ const World& Simulation::run() {
   }
   use_and_empty_the_store();
   await([this] { return what_has_leaked(); });
+  if (can_shut_down_all() && world_.chance(0.6)) {
+    const bool has_partner = settings_.replicas == 2 && world_.chance(0.8);
+    has_partner ? stop_without_disk_or_masters() : shut_down_all_without_masters();
+  }
   return world_;
 }
 

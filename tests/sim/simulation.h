@@ -76,6 +76,16 @@ class Simulation {
   void stop_an_owner_among_mishaps();
   bool lets_go(OwnerProcess& leaver, bool must_move_pins);
 
+  // stops_without_masters.cc
+  void shut_down_all_without_masters();
+  void stop_without_disk_or_masters();
+  void cut_from_masters(const OwnerProcess& owner);
+  void start_without_disk(OwnerProcess& owner);
+  std::optional<protocol::Record> put_one_value_on(OwnerProcess& owner);
+  void claim_and_miss_the_answer(OwnerProcess& owner);
+  bool stop_or_stay(OwnerProcess& owner);
+  std::string who_has_yet_to_stop();
+
   // kept_pools.cc
   void restart_with_pools();
   void restart_owners_in_turn();

@@ -79,7 +79,7 @@ void Daemon::stop_when_ready_for_restart() {
 
 // It ends as if it were killed, so that a successor finds the pool in only one kind of state.
 void Daemon::exit_and_keep_pool() {
-  spdlog::info("stopping for a restart: the keeper has the pool");
+  spdlog::info("stopping: the keeper has the pool, for the next start");
   const std::lock_guard lock(mutex_);
   parts_.kept->void_index();
   leave_witness_record();
@@ -110,12 +110,12 @@ void Daemon::stop_when_drained() {
   const size_t last_copies = complains ? core_.graceful_stop().last_copies() : 0;
   const size_t unwritten = complains ? core_.graceful_stop().unwritten() : 0;
   const bool is_shutting_down = core_.fleet().leaves_values_on_disk();
+  const bool is_on_old_records = core_.shutdown().has_gone_on_old_records();
   lock.unlock();
   if (is_shutting_down && unwritten > 0) {
     spdlog::warn(
         "staying beyond the --drain-timeout, since {} values are not on the disk yet. It must "
-        "work, "
-        "and the masters may be needed to decide them or to make room. {}",
+        "work, and the masters must have heard of this run. {}",
         unwritten, kHowToGiveUp);
   } else if (complains) {
     spdlog::warn(
@@ -127,7 +127,12 @@ void Daemon::stop_when_drained() {
   if (!goes) {
     return;
   }
-  if (is_shutting_down) {
+  if (is_on_old_records) {
+    spdlog::warn("stopping without the masters: as last heard, other disks have what is left");
+    if (is_pool_kept_) {
+      exit_and_keep_pool();  // It may only be cut off, and one of those disks may have been lost.
+    }
+  } else if (is_shutting_down) {
     spdlog::info("stopping: the disk has what is left, for the next start");
   } else if (is_drained) {
     spdlog::info("stopping: nothing is left to move");

@@ -9,13 +9,10 @@ import pytest
 
 import poolkv
 from harness import put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, start_with_disks
 
 
-@pytest.mark.parametrize(
-    "puts_late", [False, pytest.param(True, marks=known_bug(792, by_a_race=True))]
-)
+@pytest.mark.parametrize("puts_late", [False, True])
 def test_hosts_power_off_beside_an_undecided_put(start_cluster: Start, puts_late: bool) -> None:
     fleet = start_with_disks(start_cluster, "128MiB", flags="--drain-timeout 2s")
     store = fleet.connect(0)
@@ -32,8 +29,7 @@ def test_hosts_power_off_beside_an_undecided_put(start_cluster: Start, puts_late
     for owner in fleet.owners:
         os.kill(owner.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not any(one.is_running() for one in fleet.owners), "they go", 30)
+        wait_until(lambda: not any(one.is_running() for one in fleet.owners), "they go", 30)
     finally:
         for owner in fleet.owners:
             if owner.is_running():

@@ -7,16 +7,11 @@ from itertools import product
 import pytest
 
 from harness import put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 
 @pytest.mark.parametrize(
-    ("masters_go", "order"),
-    [
-        *product([False, True], ["last", "third"]),
-        pytest.param(True, "restarted", marks=known_bug(684)),
-    ],
+    ("masters_go", "order"), [*product([False, True], ["last", "third"]), (True, "restarted")]
 )
 def test_a_host_with_a_bad_disk_powers_off(
     start_cluster: Start, masters_go: bool, order: str
@@ -40,8 +35,7 @@ def test_a_host_with_a_bad_disk_powers_off(
         wait_until(lambda: bad.log().count("running without the disk") == 2, "it runs")
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        with promise():
-            wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        wait_until(lambda: not bad.is_running(), "it has gone", 25)
     finally:
         bad.kill()
     shut_down(fleet.owners[2:4] if order == "third" else [])

@@ -491,7 +491,9 @@ TEST_F(Shutdowns, OnlyPinsKeepAnOwnerWithoutMasters) {
   rig_.set_sure(false);
   rig_.set_full(true);
   EXPECT_TRUE(goes(without));
-  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+  EXPECT_FALSE(goes(0, 30s));
+  ASSERT_TRUE(goes(0, 1s, /*is_overdue=*/true));
+  EXPECT_NE(rig_.drive(0).row_of(key(last_)), nullptr);
 }
 
 TEST_F(Shutdowns, AllIsDrainedFromADiskThatCannotBeClosed) {

@@ -2,97 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "unit/cores/rig.h"
+#include "unit/cores/hard_stops.h"
 
 namespace poolkv {
 namespace {
-
-class HardStops : public testing::Test {
- protected:
-  static constexpr uint32_t kSize = 32 * kKiB;
-  static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
-
-  explicit HardStops(size_t owners = 2, bool has_keepers = false,
-                     uint64_t disk_bytes = 4 * Rig::kPoolBytes)
-      : rig_(owners, 2s, has_keepers, disk_bytes) {}
-
-  static Digest key(uint64_t number) { return {number << 54, number}; }
-
-  void put_more(uint64_t count, bool pin = false, uint32_t size = kSize) {
-    for (; count > 0; --count) {
-      protocol::Commit request = rig_.reserve(key(++last_), size).value();
-      request.pin = pin;
-      ASSERT_TRUE(rig_.call(0, request));
-      rig_.pass(10ms);
-    }
-    rig_.pass(1s);
-  }
-
-  uint64_t count_readable() {
-    uint64_t count = 0;
-    for (uint64_t number = 1; number <= last_; ++number) {
-      const protocol::Read read{
-          .deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key(number)}};
-      const auto done = std::get<protocol::ReadDone>(rig_.call(0, read).value());
-      count += is_leased(done.results.at(0).status) ? 1 : 0;
-    }
-    return count;
-  }
-
-  template <class Condition>
-  bool within(Duration span, Condition condition) {
-    for (const Time end = rig_.now() + span; rig_.now() < end; rig_.pass(50ms)) {
-      if (condition()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  bool goes(size_t host, Duration span = 5s, bool is_overdue = false) {
-    rig_.owner(host).leave();
-    return within(span, [&] { return rig_.owner(host).try_to_go(is_overdue, rig_.now()); });
-  }
-
-  void write_nothing_more() {
-    rig_.owner(0).set_disk_write_limit(1);
-    rig_.owner(1).set_disk_write_limit(1);
-  }
-
-  bool both_go(Duration span) {
-    return within(span, [&] {
-      const bool has_first_gone = rig_.owner(0).try_to_go(false, rig_.now());
-      return rig_.owner(1).try_to_go(false, rig_.now()) && has_first_gone;
-    });
-  }
-
-  void lose_masters(size_t host) {
-    rig_.set_latency(host, 1h);
-    rig_.owner(host).on_link_down(LinkId{1}, rig_.now());
-  }
-
-  void send_away(size_t host) {
-    ASSERT_TRUE(rig_.owner(host).announce_restart(rig_.now()));
-    ASSERT_TRUE(within(2s, [&] { return rig_.owner(host).may_stop_for_restart(rig_.now()); }));
-  }
-
-  void stop_both() {
-    rig_.owner(0).leave();
-    rig_.owner(1).leave();
-  }
-
-  void boot_both() {
-    rig_.restart(0);
-    rig_.restart(1);
-    ASSERT_TRUE(within(5s, [&] {
-      return std::ranges::none_of(rig_.master().status(rig_.now()).owners, protocol::is_reclaiming,
-                                  &protocol::OwnerStatus::member);
-    }));
-  }
-
-  Rig rig_;
-  uint64_t last_ = 0;
-};
 
 class HardStopsWithKeepers : public HardStops {
  protected:
@@ -185,22 +98,32 @@ TEST_F(HardStopsWithKeepers, HeirsWithDisksInDoubtShutDownAndKeepTheDoubt) {
   expect_latest_on_both_disks(last_);
 }
 
-// It cannot tell that from the fleet's shutdown, and its own host may be about to go for good.
-TEST_F(HardStopsWithKeepers, AnOrderedDrainOutlastsACutBesideAReboot) {
-  put_more(8);  // Nobody reads these back.
+// It cannot tell that from the fleet's shutdown. Should its host go for good, `poolkv remove`
+// refuses.
+TEST_F(HardStopsWithKeepers, ADrainedOwnerThatIsCutOffLeavesEverythingOnItsDisk) {
   write_nothing_more();
   put_more(8);
   rig_.give({protocol::Action::kDrainOwner,
              rig_.master().status(rig_.now()).owners.at(0).member.identity.name});
   send_away(1);
-  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
-  rig_.restart(1, {});
-  rig_.pass(1s);
-  ASSERT_TRUE(goes(1));
-  rig_.pass(1s);
+  rig_.end(1);
   lose_masters(0);
-  rig_.pass(2s);  // Its last answer is no longer recent.
-  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+  rig_.pass(2s);
+  EXPECT_FALSE(goes(0, 30s));
+  ASSERT_TRUE(goes(0, 5s, /*is_overdue=*/true));
+  expect_all_on_closed_disk(0);
+}
+
+TEST_F(HardStops, AnUndecidedCopyIsLeftOnTheDiskForTheSuccessorToClaim) {
+  put_more(1);
+  rig_.set_latency(0, 1h);
+  rig_.set_latency(1, 1h);
+  rig_.request(rig_.reserve(key(++last_), kSize).value());
+  rig_.pass(100ms);
+  stop_both();
+  ASSERT_TRUE(both_go(5s));
+  expect_all_on_closed_disk(0);
+  expect_all_on_closed_disk(1);
 }
 
 class HardStopsOnSmallDisks : public HardStops {
@@ -304,7 +227,7 @@ TEST_F(HardStops, AnOwnerWithABadDiskStaysForACopyThatTheClosedOneCouldNotRead) 
   rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
   ASSERT_TRUE(goes(0));
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
-  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(), 1);
+  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 1);
 }
 
 TEST_F(HardStops, AnOwnerWithABadDiskDoesNotCountOnOneThatWentUnwritten) {
@@ -379,7 +302,8 @@ TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther) {
   lose_masters(0);
   lose_masters(1);
   ASSERT_TRUE(goes(0));
-  EXPECT_TRUE(goes(1, 5s, /*is_overdue=*/true));
+  EXPECT_FALSE(goes(1, 9s, /*is_overdue=*/true)) << "the masters may only be failing over";
+  EXPECT_TRUE(goes(1, 2s, /*is_overdue=*/true));
 }
 
 TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskStaysForACopyThatWasNotRead) {
@@ -391,30 +315,16 @@ TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskStaysForACopyThatWasNotRead) 
   rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
   ASSERT_TRUE(goes(0));
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
-  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(), 1);
+  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 1);
 }
 
-TEST_F(HardStopsAmongThree, WithoutMastersNoRecordCountsThatIsOlderThanADeath) {
-  rig_.drive(0).set_failing(true);
-  rig_.pass(2s);
-  const size_t bystander = rig_.owner(1).report(rig_.now()).saved_bytes == 0 ? 1 : 2;
-  rig_.restart(bystander);
-  ASSERT_TRUE(within(1s, [&] { return rig_.owner(0).fleet().fences() > 0; }));
-  for (const size_t host : {0, 1, 2}) {
-    lose_masters(host);
-  }
-  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
-  EXPECT_TRUE(rig_.owner(0).graceful_stop().can_nobody_take());
-}
-
-TEST_F(HardStopsAmongThree, PinsAreLeftToADiskOnlyOnceNoOwnerHasMasters) {
+TEST_F(HardStopsAmongThree, WithoutMastersPinsAreLeftToADiskOnceTheTimeIsOver) {
   put_more(4, /*pin=*/true);
   lose_masters(0);
-  lose_masters(1);
-  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
-  lose_masters(2);
-  EXPECT_FALSE(goes(0));
-  EXPECT_TRUE(goes(0, 5s, /*is_overdue=*/true));
+  rig_.pass(2s);
+  EXPECT_FALSE(goes(0, 30s));
+  ASSERT_TRUE(goes(0, 5s, /*is_overdue=*/true));
+  expect_all_on_closed_disk(0);
 }
 
 TEST_F(HardStopsAmongThree, NothingIsDrainedFromADiskThatIsOnlySlow) {

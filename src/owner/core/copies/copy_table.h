@@ -43,6 +43,7 @@ struct Row {
   uint32_t checksum = 0;  // Its first half. See WholeValueMark.
   bool is_pinned = false;
   bool is_being_sent = false;
+  Incarnation receipt{};  // See Copy::receipt.
 
   friend bool operator==(const Row&, const Row&) = default;
 };

@@ -32,11 +32,6 @@ void MasterRuns::on_link_down(LinkId link) {
   }
 }
 
-size_t MasterRuns::linked() const {
-  return std::ranges::count_if(masters_,
-                               [](const auto& entry) { return entry.second.link != LinkId{}; });
-}
-
 std::vector<protocol::MasterRun> MasterRuns::latest(
     std::span<const protocol::MasterRun> earlier) const {
   std::vector<protocol::MasterRun> runs;

@@ -13,7 +13,6 @@ class MasterRuns {
  public:
   void on_answer(LinkId link, const protocol::CheckInReply& reply, bool is_suspect);
   void on_link_down(LinkId link);
-  size_t linked() const;
 
   // Without those that may be on backups. An heir whose disk opens late cannot object to them.
   // After them come those of `earlier`, since a master that is out of reach may still be running.

@@ -4,11 +4,21 @@
 
 namespace poolkv::owner {
 
+ClosedDisks::ClosedDisks(const Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
+                         const KeptDisk& own_disk)
+    : context_(context), fleet_(fleet), copies_(copies), tier_(tier), own_disk_(own_disk) {
+  for (const Copy& copy : copies.by_slot()) {
+    if (copy.receipt != Incarnation{}) {
+      named_by_receipts_.insert(copy.receipt);
+    }
+  }
+}
+
 void ClosedDisks::on_closing(const protocol::Closing& closing) {
   if (fleet_.find(closing.sender) == nullptr) {
     return;
   }
-  Disk& disk = disk_of(closing.sender);
+  Disk& disk = disks_[closing.sender];
   for (const WriteId value : closing.good) {
     if (disk.wanted.erase(value) > 0) {
       disk.is_good[value] = true;
@@ -17,7 +27,9 @@ void ClosedDisks::on_closing(const protocol::Closing& closing) {
   for (const WriteId value : closing.bad) {
     disk.wanted.erase(value);
   }
-  disk.is_closed |= closing.is_closed;
+  if (closing.is_closed) {
+    give_receipts(closing.sender, disk);
+  }
   if (disk.is_closed) {
     return;
   }
@@ -35,16 +47,55 @@ void ClosedDisks::on_repair(const protocol::Record& record) {
     if (const protocol::Member* member = fleet_.find(holder);
         member != nullptr && member->pool->is_shutting_down &&
         enforced(Safeguard::kNoteLateRepairs)) {
-      disk_of(holder).late.insert(record.value.id);
+      disks_[holder].late.insert(record.value.id);
     }
   }
 }
 
-ClosedDisks::Disk& ClosedDisks::disk_of(Incarnation holder) {
-  if (!disks_.contains(holder)) {
-    std::erase_if(disks_, [&](const auto& entry) { return fleet_.is_fenced(entry.first); });
+// The holder's own word that it has closed its disk may have been lost.
+void ClosedDisks::on_fleet_update() {
+  end_receipts_of_fenced();
+  std::erase_if(disks_, [&](const auto& entry) { return fleet_.is_fenced(entry.first); });
+  for (auto& [holder, disk] : disks_) {
+    if (!disk.is_closed && *fleet_.find(holder)->pool->is_all_on_disk) {
+      give_receipts(holder, disk);
+    }
   }
-  return disks_[holder];
+}
+
+// Before format 13 there are no former holders, and a release that ends no receipt may get the
+// pool.
+void ClosedDisks::give_receipts(Incarnation holder, Disk& disk) {
+  disk.is_closed = true;
+  if (context_.format < Format::k13) {
+    return;
+  }
+  named_by_receipts_.insert(holder);
+  for (const auto& [value, is_good] : disk.is_good) {
+    const Copy* copy = copies_.is_saved_in_memory(value) ? copies_.peek(value) : nullptr;
+    if (copy != nullptr && is_good && protocol::names(copy->holders, holder)) {
+      set_receipt(copy->slot, holder);
+    }
+  }
+}
+
+void ClosedDisks::end_receipts_of_fenced() {
+  const auto is_fenced = [&](Incarnation holder) { return fleet_.is_fenced(holder); };
+  if (!enforced(Safeguard::kEndReceiptsAtFence) ||
+      std::erase_if(named_by_receipts_, is_fenced) == 0) {
+    return;
+  }
+  for (const Copy& copy : copies_.by_slot()) {
+    if (copy.receipt != Incarnation{} && is_fenced(copy.receipt)) {
+      set_receipt(copy.slot, {});
+    }
+  }
+}
+
+void ClosedDisks::set_receipt(SlotId slot, Incarnation holder) {
+  const Hold copy = copies_.at(slot);
+  copy->receipt = holder;
+  copies_.refresh(*copy);
 }
 
 void ClosedDisks::find_wanted(Incarnation holder, Disk& disk) const {
@@ -62,8 +113,7 @@ void ClosedDisks::find_wanted(Incarnation holder, Disk& disk) const {
 
 bool ClosedDisks::can_count_on(Incarnation holder, const protocol::Value& value) const {
   const protocol::Member* member = fleet_.live_machines() == 0 ? fleet_.find(holder) : nullptr;
-  if (member == nullptr || holder == context_.self || !fleet_.knows_every_fence(value.key) ||
-      !*member->pool->is_all_on_disk) {
+  if (member == nullptr || holder == context_.self || !*member->pool->is_all_on_disk) {
     return false;
   }
   const auto disk = disks_.find(holder);
@@ -71,19 +121,14 @@ bool ClosedDisks::can_count_on(Incarnation holder, const protocol::Value& value)
   const protocol::Member* self = fleet_.find(context_.self);
   const bool may_be_late = self == nullptr || *self->pool->shares_unread ||
                            (disk != disks_.end() && disk->second.late.contains(value.id));
-  return has_closed_with(holder, value.id) || (!was_wanted && is_written(value.id)) ||
+  return has_read(holder, value.id) || (!was_wanted && is_written(value.id)) ||
          (!may_be_late && was_read_for_pool(*member)) || !enforced(Safeguard::kReadBackForOthers);
 }
 
-bool ClosedDisks::has_closed_with(Incarnation holder, WriteId value) const {
-  const protocol::Member* member = fleet_.find(holder);
-  const auto found = disks_.find(holder);
-  if (member == nullptr || found == disks_.end()) {
-    return false;
-  }
-  const Disk& disk = found->second;
-  return (disk.is_closed || *member->pool->is_all_on_disk) && disk.is_good.contains(value) &&
-         disk.is_good.at(value);
+bool ClosedDisks::has_read(Incarnation holder, WriteId value) const {
+  const auto disk = disks_.find(holder);
+  return disk != disks_.end() && disk->second.is_good.contains(value) &&
+         disk->second.is_good.at(value);
 }
 
 // An heir cannot tell which of its copies came late, so it stays so until those holders are back.
@@ -99,7 +144,7 @@ bool ClosedDisks::shares_unread() const {
 bool ClosedDisks::shares_late_value_with(Incarnation holder) const {
   const auto is_shared = [&](WriteId value) {
     return copies_.is_saved_in_memory(value) &&
-           protocol::names(copies_.peek(value)->holders, holder) && !has_closed_with(holder, value);
+           protocol::names(copies_.peek(value)->holders, holder) && !has_read(holder, value);
   };
   const auto disk = disks_.find(holder);
   return disk != disks_.end() && std::ranges::any_of(disk->second.late, is_shared);

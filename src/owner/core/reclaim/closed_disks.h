@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+
+#include <set>
 
 #include "owner/core/reclaim/kept_disk.h"
 
@@ -11,44 +13,51 @@ namespace poolkv::owner {
 // those any more. So before each closes, it is asked to read the values that this owner's own stop
 // could end: those in memory that are not safe on its own disk. ReadBacks is their side.
 //
+// Once that disk is closed, each copy that was read has a *receipt*, which is kept with the pool
+// and needs no master. It names the holder, and ends when that is fenced or is off the record.
+// Should this owner not hear of a move, the holder stays a former one until another disk has the
+// value.
+//
 // A holder that has read all that it shares with this owner's pool also tells the root. That serves
-// a run which was not there to hear it.
+// a run which was not there to hear it, while the masters are in reach.
 class ClosedDisks {
  public:
-  ClosedDisks(const Context& context, Fleet& fleet, const Copies& copies, const DiskTier& tier,
-              const KeptDisk& own_disk)
-      : context_(context), fleet_(fleet), copies_(copies), tier_(tier), own_disk_(own_disk) {}
+  ClosedDisks(const Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
+              const KeptDisk& own_disk);
 
   void on_closing(const protocol::Closing& closing);
+  void on_fleet_update();
   void on_repair(const protocol::Record& record);
   bool shares_unread() const;  // See protocol::KeptPool.
-  // These two are a last resort, since that holder's machine may have gone for good.
+  bool is_own_disk_well() const;
+  // By the root's word, once no machine takes copies. The value's record must be current.
   bool can_count_on(Incarnation holder, const protocol::Value& value) const;
-  // Whether it has said itself that it has this very value, which takes no master's word.
-  bool has_closed_with(Incarnation holder, WriteId value) const;
 
  private:
   struct Disk {
     absl::btree_set<WriteId> wanted;
-    absl::flat_hash_map<WriteId, bool> is_good;  // Of all that were ever wanted.
-    absl::btree_set<WriteId> late;  // Their repairs began when it was stopping, or gone.
-    bool is_closed = false;         // By its own word.
+    absl::btree_map<WriteId, bool> is_good;  // Of all that were ever wanted.
+    absl::btree_set<WriteId> late;           // Their repairs began when it was stopping, or gone.
+    bool is_closed = false;
   };
 
-  Disk& disk_of(Incarnation holder);
+  void give_receipts(Incarnation holder, Disk& disk);
+  void end_receipts_of_fenced();
+  void set_receipt(SlotId slot, Incarnation holder);
+  bool has_read(Incarnation holder, WriteId value) const;
   void find_wanted(Incarnation holder, Disk& disk) const;
   bool shares_late_value_with(Incarnation holder) const;
-  bool is_own_disk_well() const;
   bool was_read_for_pool(const protocol::Member& holder) const;
   bool is_written(WriteId value) const;
 
   const Context& context_;
   Fleet& fleet_;
-  const Copies& copies_;
+  Copies& copies_;
   const DiskTier& tier_;
   const KeptDisk& own_disk_;
   const protocol::NameDigest name_ = protocol::name_digest(context_.identity.name);
   std::map<Incarnation, Disk> disks_;
+  std::set<Incarnation> named_by_receipts_;
 };
 
 }  // namespace poolkv::owner

@@ -113,7 +113,8 @@ void ReadBacks::serve(Incarnation holder, Partner& partner) {
     const WriteId value = partner.to_read.back();
     partner.to_read.pop_back();
     DiskCopy* copy = copies_.disk().find(value);
-    if (copy == nullptr || !copy->is_saved() || copy->was_written_out) {
+    if (copy == nullptr || !copy->is_saved() || copy->was_written_out ||
+        !enforced(Safeguard::kReadBackForOthers)) {
       judge(value, partner);
       continue;
     }

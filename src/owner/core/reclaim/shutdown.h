@@ -6,14 +6,14 @@
 
 namespace poolkv::owner {
 
-// A stop that the pool does not outlive. Without a disk it is a drain. With one, the owner writes
-// out what is only in memory, and leaves its values there for its successor.
+// A stop that the pool does not outlive. spec/stops.pml checks its rules.
 //
-// The same signal comes when a machine goes for good. So pins are drained all the same, and are
-// left to the disk only if no other machine takes them.
+// An owner with a sound disk needs nobody's word. It writes out all that is only in memory, closes
+// the disk, and leaves its values there for its successor. The same signal comes when a machine
+// goes for good, so it first moves its pins, or all values if it is drained, for as long as they
+// move.
 //
-// While the disk takes nothing it is *bypassed*: all values are drained. That is never final, since
-// the others may be stopping too. The writing goes on, and the owner takes whichever way out opens.
+// An owner without a sound disk drains, and goes when GracefulStop lets it.
 class Shutdown {
  public:
   Shutdown(Context& context, MasterLinks& links, Fleet& fleet, const Copies& copies,
@@ -33,29 +33,48 @@ class Shutdown {
   bool try_to_go(bool is_overdue);
   // It has closed its disk with every copy, and will not serve again.
   bool is_all_on_disk() const { return is_all_on_disk_; }
+  // It has gone on what it had last heard from the masters, which may have been overtaken.
+  bool has_gone_on_old_records() const { return has_gone_on_old_records_; }
 
  private:
-  enum class Stage : uint8_t { kServing, kStopping, kClosing, kTelling, kGone };
+  using Urgency = GracefulStop::Urgency;
 
-  // Tells when a count of finished work has ceased to rise.
+  enum class Stage : uint8_t {
+    kServing,
+    kWriting,      // It writes everything to its disk, and only pins move away.
+    kReadingBack,  // It reads what other holders may come to count on. See ReadBacks.
+    // All values move away: it is drained, or its disk is absent or takes nothing. The writing goes
+    // on, and if the disk has everything when nothing can move any more, it turns back to that.
+    kDraining,
+    kClosing,  // It has resigned, and awaits the disk's last sync.
+    kTelling,  // Its last notes are on their way.
+    kGone,
+  };
+
+  // Tells when a count of finished work has not risen for ten seconds, though it was expected to.
   class Progress {
    public:
-    bool is_stuck(bool is_expected, uint64_t finished, Time now);
+    void note(bool is_expected, uint64_t finished, Time now);
+    bool has_stalled() const { return has_stalled_; }
 
    private:
     std::optional<uint64_t> finished_;
     Time since_;
+    bool has_stalled_ = false;
   };
 
-  void resume();
-  void step(bool is_overdue);
-  void write_more();
-  bool are_pins_seen_to(bool is_overdue, bool does_nobody_take) const;
+  void enter(Stage stage);
+  void take_stock(bool is_overdue);
+  void step_before_joining();
+  void step_writing();
+  void step_reading_back();
+  void step_draining();
+  void step_closing();
   void close();
-  void await_closing();
+
+  bool is_disk_ready() const { return is_written_ && disk_.outlives_run(); }
+  bool have_pins_moved() const;
   bool can_values_move() const;
-  bool is_fleet_stopping() const;
-  bool is_announced() const;
 
   Context& context_;
   MasterLinks& links_;
@@ -67,13 +86,22 @@ class Shutdown {
   ReadBacks& read_backs_;
 
   Stage stage_ = Stage::kServing;
-  Time announced_by_;
-  Progress writing_;
-  Progress moving_;
-  Time until_;  // When the read-backs, the closing or the telling end.
-  bool is_all_on_disk_ = false;
-  Time next_closing_;
+  Time began_;
+  Time entered_;  // When the stage began.
+
+  // Kept by `take_stock`.
+  Urgency urgency_ = Urgency::kInTime;
+  bool is_overdue_ = false;
+  bool is_written_ = false;
+  Duration time_for_moves_{};  // As much of it as has passed.
+  Progress writes_;
+  Progress moves_;
+  Progress moves_with_masters_;
+
+  std::optional<Time> read_backs_until_;
   int failed_closings_ = 0;
+  bool is_all_on_disk_ = false;
+  bool has_gone_on_old_records_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -13,7 +13,7 @@
 
 namespace poolkv::owner {
 
-// When an owner that has been told to stop may go: only once, for each value that is saved here,
+// When an owner may go with values that it does not leave on its own disk: once, for each of them,
 // another holder on its current record has itself answered that it is still there, and has read its
 // copy. Neither the roster nor the record can say that, and silence never says that a value is not
 // wanted any more.
@@ -22,9 +22,19 @@ namespace poolkv::owner {
 // each other, each has asked later than the one before, and the chain cannot be a circle.
 class GracefulStop {
  public:
-  GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier,
-               const ClosedDisks& closed_disks)
+  // How far a stop has come. Each lets the owner go on less than the one before.
+  enum class Urgency : uint8_t {
+    kInTime,   // It goes only once the moves are done.
+    kOverdue,  // Another holder's word will do for a value that has not moved.
+    // Nothing can move. So a closed disk will do too, though its machine may have gone for good.
+    // Without a lease, so will the word of a holder with a sound disk, on the record as last heard.
+    kLastResort,
+  };
+
+  GracefulStop(const Context& context, const MasterLinks& links, Fleet& fleet, Copies& copies,
+               Verifier& verifier, const ClosedDisks& closed_disks)
       : context_(context),
+        links_(links),
         fleet_(fleet),
         copies_(copies),
         verifier_(verifier),
@@ -34,28 +44,23 @@ class GracefulStop {
   // disk, only pins are to move, and `may_go` judges only those.
   void begin();
   void ask_others();
-  // For when no master can tell the others that it stops, nor it that they do.
-  void tell_everyone();
-  // Whether each owner that took copies has said that it stops, or that it has no masters either.
-  bool can_nobody_take() const;
   void on_leaving(const protocol::Leaving& leaving);
   void on_staying(const protocol::Staying& staying);
   void on_moved_away() { ++finished_moves_; }
   void on_no_more_moves(GroupId shard) { no_more_moves_.insert(shard); }
   uint64_t finished_moves() const { return finished_moves_; }
 
-  // `is_overdue` says that its time for moving values is over.
-  bool may_go(bool is_overdue) const;
+  bool may_go(Urgency urgency) const;
   void go() { stage_ = Stage::kGone; }  // It lets no other count on it any more.
   size_t copies_to_move() const;        // A value that is in both tiers has two.
   // Whether nothing is saved here any more, or too few machines are left to take more of it.
   bool is_drained() const;
   // Whether any copy is saved here, may yet be inherited, or is offered to an undecided write.
   bool is_or_may_be_holder() const;
-  // How many copies in memory are undecided, or are saved and not on the disk.
+  // How many copies in memory are saved or undecided, and are not on the disk.
   size_t unwritten() const;
-  // How many values might end with it.
-  size_t last_copies() const;
+  // How many values might end with it, if it went on no more than that urgency allows.
+  size_t last_copies(Urgency urgency = Urgency::kOverdue) const;
 
  private:
   enum class Stage : uint8_t { kServing, kStopping, kGone };
@@ -68,12 +73,12 @@ class GracefulStop {
     std::deque<WriteId> to_verify;
     absl::flat_hash_set<WriteId> being_verified;
     uint64_t withdrawals = 0;
+    bool has_sound_disk = false;
     bool is_named = false;  // By some copy, in this lap over the places.
   };
   struct Saved {
     protocol::Record record;
     bool is_current = false;
-    Epoch grant{};
   };
   using Questions = std::map<Incarnation, std::vector<WriteId>>;
 
@@ -89,11 +94,12 @@ class GracefulStop {
   bool is_unwritten(const Copy& copy) const;
   bool is_offered(size_t place) const;
   bool may_yet_move(size_t place) const;
-  bool have_masters_gone() const { return fleet_.is_without_masters() && can_nobody_take(); }
-  bool may_be_last(size_t place, bool are_masters_gone) const;
-  bool can_count_on(Incarnation holder, WriteId value) const;
+  bool may_be_last(size_t place, Urgency urgency) const;
+  bool has_word_of(Incarnation holder, WriteId value) const;
+  bool has_last_resort(size_t place) const;
 
   const Context& context_;
+  const MasterLinks& links_;
   Fleet& fleet_;
   Copies& copies_;
   Verifier& verifier_;
@@ -102,9 +108,6 @@ class GracefulStop {
   Time began_;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;
-  absl::flat_hash_set<Incarnation> stopping_;                  // By their own word.
-  absl::flat_hash_map<Incarnation, Time> without_masters_at_;  // Likewise.
-  Ticker tellings_{1s};
   size_t next_place_ = 0;
   uint64_t finished_moves_ = 0;
   absl::flat_hash_set<GroupId> no_more_moves_;
