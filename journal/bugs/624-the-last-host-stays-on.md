@@ -10,3 +10,5 @@ One that is merely cut off hears that from nobody, and stays.
 **The test** is `test_hosts_power_off_though_their_masters_go_too`.
 
 **The cost.** Those hosts take that timeout, and send each other a note a second. An owner that dies unheard after the quorum has gone, or one of 0.2, can still keep the last ones.
+
+**Since replaced.** An owner with a sound disk now [asks nobody](../stops.md).

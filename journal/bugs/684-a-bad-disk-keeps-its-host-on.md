@@ -1,12 +1,10 @@
 # Bug 684: a host with a bad disk did not power off without masters
 
-**Still open** in the cases at the end.
-
 **Found by** a tester of the fix of [bug 624](624-the-last-host-stays-on.md).
 
 **The cause.** Only the root said that another holder had closed its disk, and only a leader that a record was current.
 
-**The fix.** An owner now tells the other holders itself that it has closed its disk. Once the time for moves is over, and
+**The first fix.** An owner now tells the other holders itself that it has closed its disk. Once the time for moves is over, and
 [no owner has masters](706-hosts-in-turn-stall-at-the-third.md), an old record will do, if a holder on it has itself
 said that it has read that very value.
 
@@ -16,6 +14,10 @@ current at some time since the last death that this owner has heard of.
 
 **Not chosen.** To require a grant of the latest epoch: the last masters hand their shards over as they go, which ends every epoch.
 
-**The tests.** `test_a_host_with_a_bad_disk_powers_off`, and the three `HardStops*.WithoutMasters…`, one of which catches `doubt-records-after-loss`.
+That owner still stayed if a host died unheard as the quorum went or later, or if it restarted without masters itself.
 
-**The cost.** A note to each other holder. The owner still stays if a host dies unheard as the quorum goes or later, or if it restarts without masters itself.
+**The fix** replaces all that with [receipts](../stops.md), which lie in the kept pool and need no word of the masters or of other owners.
+
+**The tests.** `test_a_host_with_a_bad_disk_powers_off`, `Receipts.*`, and `test_poweroff_without_masters.py`.
+
+**The cost.** Without masters, such a stop takes ten seconds at least. An heir whose own disk was sound has no receipts, which is [bug 940](940-an-heir-without-masters-stays.md).

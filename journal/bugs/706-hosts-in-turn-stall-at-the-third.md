@@ -10,3 +10,5 @@ One that is alone in being cut off still stays. So does one whose masters run wi
 **The tests.** `test_each_host_powers_off_before_the_next_is_told_to`; `PinsAreLeftToADiskOnlyOnceNoOwnerHasMasters`.
 
 **The cost.** A field in format 12. Each such host takes its `drain_timeout`. An owner that is stopped in a longer outage of the masters now leaves its pins to its disk, as it does when they fit nowhere.
+
+**Since replaced.** An owner with a sound disk now [asks nobody](../stops.md).

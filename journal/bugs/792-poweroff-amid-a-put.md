@@ -1,7 +1,9 @@
-# Bug 792: a put that is under way as the quorum goes keeps its holders on
+# Bug 792: a put that was under way as the quorum went kept its holders on
 
-**Open**, and no fix has been tried. Found by a tester of the fixes of bugs 684 and 706. Nothing is lost.
+**Found by** a tester of the fixes of bugs 684 and 706. Nothing is lost.
 
-**The cause, by reading.** An offered copy counts as unwritten, and only a leader ends an offer. Such copies could be written ahead, for the heir's claim to decide.
+**The cause.** An offered copy counted as unwritten, and only a leader ends an offer.
+
+**The fix.** [A stop](../stops.md) writes undecided copies too, and the heir's claim decides them. The switch `write-undecided` goes without them.
 
 **The test** is in tests/cluster/disk/test_poweroff_amid_a_put.py.

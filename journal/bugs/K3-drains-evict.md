@@ -29,5 +29,7 @@ And a pin's last live copy must move, even to a full disk, since a machine that 
 
 **Not chosen.** Leaving a pin on two closed disks: two machines that go for good would take it. A third, passing holder: the last owner of a shutdown would still have to write the pin, for the same reason.
 
-**Still open.** Three owners that are 85% full passed with the first fix, and the test was lowered to 64% for the second, since two pools hold only 67% of three.
-O4 has no such limit. So `test_a_rolling_restart_of_a_full_fleet_evicts_nothing` keeps that case, and is expected to fail.
+**Why the rest is a limit, and no bug.** Three owners that are 85% full passed with the first fix, and the test was lowered to 64% for the second. To outlast a crash
+while one is away, each of the two remaining pools needs every value, which is 128% of itself. So it is a trade between evictions, which are committed and take no pin, and
+a minute in which one crash loses values. It holds only if the pool is gone: with a keeper and `--restart-at-sigterm`, all 326 values stay. O4 now says so, and
+`test_three_full_pools_restart_whole_only_if_they_are_kept` shows both.

@@ -1,25 +1,10 @@
-"""What is left of bugs 70 and K3: an owner that stops takes its room along."""
+"""What is left of bug 70: an owner that stops takes its room along."""
 
 from test_room_for_repairs import MASTERS, await_last_move, fill, start_owners
 
-from harness import MIB, payload, read
+from harness import MIB, payload
 from hosts import Hosts
 from known_bugs import known_bug, promise
-
-
-@known_bug("K3")
-def test_a_rolling_restart_of_a_full_fleet_evicts_nothing(hosts: Hosts) -> None:
-    hosts.found(MASTERS, "--shards", 6)
-    owners = start_owners(hosts, range(3))
-    values = fill(hosts, owners, 0.85)
-    for owner in owners:
-        owner.terminate()
-        owner.restart()
-        hosts.await_health(MASTERS, owner.name)
-    store = hosts.connect(owners[-1])
-    gone = [key for key, value in values.items() if read(store, key) != value]
-    with promise():
-        assert not gone
 
 
 @known_bug(70)

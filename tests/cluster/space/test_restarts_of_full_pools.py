@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import KIB, Cluster, payload, put_eventually
+from harness import KIB, Cluster, metric, payload, put_eventually, wait_until
 from reboots import Start, boot, contents, cut_power, shut_down
 
 OWNERS = 5
@@ -53,3 +53,33 @@ def test_a_rolling_restart_evicts_only_what_cannot_fit(start_cluster: Start, sha
         fleet.tool("wait", owner.name)
     assert len(after_first_stop) > 0.9 * (OWNERS - 1) * VALUES_PER_OWNER
     assert saved(fleet, keys) == after_first_stop
+
+
+@pytest.mark.parametrize("keeps_pools", [False, True])
+def test_three_full_pools_restart_whole_only_if_they_are_kept(
+    start_cluster: Start, keeps_pools: bool
+) -> None:
+    """Two pools cannot hold two copies of all, so a stop that takes its pool along evicts."""
+    flags = ("--shards", 6, *["--owner-flags=--restart-at-sigterm 10ms"] * keeps_pools)
+    fleet = start_cluster(masters=1, owners=3, pool_mib=32, flags=flags)
+    stores = fleet.connect_to_all()
+    values = {f"{key}": payload(key, SIZE) for key in range(int(0.85 * 3 * VALUES_PER_OWNER))}
+    for number, (key, value) in enumerate(values.items()):
+        put_eventually(stores[number % 3], key, value)
+    wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "pools are kept")
+
+    with fleet.following_events() as events:
+        for owner in fleet.owners:
+            shut_down([owner])
+            boot([owner])
+            fleet.tool("wait", owner.name)
+        found = contents(fleet.owners[-1], values)
+        kept = {key: value for key, value in found.items() if value is not None}
+        gone = len(values) - len(kept)
+        wait_until(
+            lambda: sum(each["event"] == "eviction" for each in events()) == gone, "all are told"
+        )
+        assert not {"loss", "gap"} & {each["event"] for each in events()}
+    assert kept.items() <= values.items()
+    assert (gone == 0) == keeps_pools
+    assert len(kept) > 0.9 * 2 * VALUES_PER_OWNER
