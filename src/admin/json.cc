@@ -180,6 +180,7 @@ std::string to_json(const FleetStatus& status) {
       {"values", status.values},
       {"under_replicated", status.under_replicated},
       {"in_one_zone", status.in_one_zone},
+      {"lacking_second_crc", status.lacking_second_crc},
       {"replicas", status.settings.replicas},
       {"shards", status.settings.shards},
       {"leaderless_shards", status.leaderless_shards},

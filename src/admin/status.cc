@@ -421,6 +421,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
     status.values += led.first.values;
     status.under_replicated += led.first.under_replicated;
     status.in_one_zone += *led.first.in_one_zone;
+    status.lacking_second_crc += *led.first.lacking_second_crc;
     status.latest_events[id] = led.first.events;
     status.lagging_shards += led.first.roster_version < newest.version ? 1 : 0;
     ++leads[led.second];

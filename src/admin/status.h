@@ -57,9 +57,10 @@ struct FleetStatus {
   Fork fork;
   protocol::FleetId fleet{};       // Zero until the root has first had a leader.
   bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
-  uint64_t values = 0;             // These four leave the leaderless shards out.
+  uint64_t values = 0;             // These five leave the leaderless shards out.
   uint64_t under_replicated = 0;
   uint64_t in_one_zone = 0;
+  uint64_t lacking_second_crc = 0;
   std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.
   // No incarnation that was fenced by this version of the root can still serve any key.
   LogIndex fences_hold_through{};

@@ -12,7 +12,10 @@ uint32_t crc32c(ByteSpan bytes, uint32_t so_far = 0);
 // seed. See journal/bugs/K16-values-that-share-a-checksum.md.
 struct Checksum {
   uint32_t castagnoli = 0;
-  HintSince<Format::k12, uint32_t> ieee;  // Zero if an older format has left it out.
+  HintSince<Format::k12, uint32_t> ieee;      // Zero if an older format has left it out.
+  HintSince<Format::k13, bool> is_ieee_zero;  // A shard has found that it was not left out.
+
+  bool lacks_ieee() const { return *ieee == 0 && !*is_ieee_zero; }
 
   static Checksum of(ByteSpan bytes) { return Checksum().extended_by(bytes); }
   Checksum extended_by(ByteSpan bytes) const;
@@ -29,7 +32,7 @@ struct Checksum {
   bool matches(const Checksum& of_value) const;
   // Takes what it lacks from another account of the same value.
   void complete_from(const Checksum& other) {
-    if (other.matches(*this)) {
+    if (lacks_ieee() && other.matches(*this)) {
       *this = other;
     }
   }

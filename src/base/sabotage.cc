@@ -132,6 +132,8 @@ Safeguard named(std::string_view name) {
       {"quarantine-writes", Safeguard::kQuarantineWrites},
       {"end-at-exec", Safeguard::kEndAtExec},
       {"withhold-leases", Safeguard::kWithholdLeases},
+      {"compare-old-copies", Safeguard::kCompareOldCopies},
+      {"withhold-old-values", Safeguard::kWithholdOldValues},
       {"hide-from-older", Safeguard::kHideFromOlder},
       {"decide-before-rising", Safeguard::kDecideBeforeRising},
       {"suspend-hits", Safeguard::kSuspendHits},

@@ -236,6 +236,8 @@ enum class Safeguard {
   kHideFromOlder,     // A client of release 0.1 takes no hit before it is refused.
   // Upgrades.
   kDecideBeforeRising,  // No master raises its format before the root has committed that all will.
+  kCompareOldCopies,    // A value gets its second CRC only if its holders agree on that,
+  kWithholdOldValues,   // and is not served before.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

@@ -81,6 +81,7 @@ struct ShardStatus {
   HintSince<Format::k11, Format> format;  // The fleet's, as far as it has reached this shard's log.
   HintSince<Format::k11, uint64_t> in_one_zone;  // Values with several copies, all in one zone.
   HintSince<Format::k11, LogIndex> clears_hold_through;  // See Renewed.
+  HintSince<Format::k13, uint64_t> lacking_second_crc;   // Values from before format 12.
 };
 
 struct OwnerStatus {

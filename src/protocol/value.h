@@ -45,6 +45,9 @@ struct Value {
   uint32_t size = 0;
   Checksum checksum;
 
+  // It is from before format 12, and master::CrcMigration has yet to reach it.
+  bool lacks_second_crc() const { return checksum.lacks_ieee() && size > 0; }
+
   bool operator==(const Value&) const = default;
 };
 

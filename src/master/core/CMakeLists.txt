@@ -8,6 +8,7 @@ add_library(poolkv_master_core STATIC
   membership/bootstrap.cc
   membership/relayed_roster.cc
   membership/node_formats.cc
+  shard_leader/crc_migration.cc
   shard_leader/departures.cc
   shard_leader/drain_line.cc
   shard_leader/grants.cc

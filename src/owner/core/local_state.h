@@ -1,7 +1,9 @@
 #pragma once
 
 #include "base/clock.h"
+#include "base/sabotage.h"
 #include "protocol/fleet.h"
+#include "protocol/value.h"
 
 namespace poolkv::owner {
 
@@ -21,6 +23,11 @@ struct LocalState {
   // The fleet's, as far as this owner has heard. Every other node speaks it.
   Format format = kOldestFormat;
 
+  // Whether it must not be read or moved yet, since its copies are still to be compared.
+  bool withholds(const protocol::Value& value) const {
+    return value.lacks_second_crc() && format >= Format::k13 &&
+           enforced(Safeguard::kWithholdOldValues);
+  }
   GroupId shard_of(const Digest& key) const { return poolkv::shard_of(key, settings.shards); }
 };
 

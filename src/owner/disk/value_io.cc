@@ -59,6 +59,9 @@ void ValueIo::copy_to_pool(size_t piece, ByteSpan pages) {
   }
   const auto& [run, offset, size] = pieces_[piece];
   hashes_[piece] = hash_under(row_.value.id, pages.first(size));
+  if (row_.value.lacks_second_crc()) {
+    shares_[piece] = Checksum::of(pages.first(size)).share(row_.value.size - offset - size);
+  }
   if (!in_pool_.empty()) {
     copy_unless_failed(pages.first(size), &in_pool_[offset]);
   }
@@ -84,7 +87,11 @@ DiskCompletion ValueIo::result_of_write() const {
 }
 
 DiskCompletion ValueIo::result_of_read() const {
-  return {id_, verdict(whole_hash() == row_.hash)};
+  DiskCompletion completion{id_, verdict(whole_hash() == row_.hash)};
+  if (completion.result == DiskResult::kDone && row_.value.lacks_second_crc()) {
+    completion.ieee = *std::reduce(shares_.begin(), shares_.end(), Checksum(), std::bit_xor()).ieee;
+  }
+  return completion;
 }
 
 DiskHash ValueIo::whole_hash() const {

@@ -24,7 +24,7 @@ uint32_t crc_after(std::byte byte, uint32_t so_far, uint32_t polynomial) {
 std::vector<Checksum> checksums_of_prefixes(ByteSpan bytes, Checksum so_far) {
   std::vector<Checksum> checksums{so_far};
   for (const std::byte byte : bytes) {
-    const auto [castagnoli, ieee] = checksums.back();
+    const auto [castagnoli, ieee, is_ieee_zero] = checksums.back();
     checksums.push_back(
         {crc_after(byte, castagnoli, 0x82f63b78), crc_after(byte, *ieee, 0xedb88320)});
   }

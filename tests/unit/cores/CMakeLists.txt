@@ -8,7 +8,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
   last_copies_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   reachability_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
-  credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
+  crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)
@@ -49,6 +49,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards expect-stopped-back crowd-only-to-end make-way-when-stuck repair-in-turns)
   list(APPEND tests DeparturesTest.AStopWhose* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
                     RepairsTest.ASourceSends*)
+  list(APPEND safeguards compare-old-copies withhold-old-values)
+  list(APPEND tests OldValues.AreLost* OldValues.AreServedOnly*)
   list(APPEND safeguards withhold-leases)
   list(APPEND tests BorrowedBudgets.*)
   list(APPEND safeguards evict-for-copies)

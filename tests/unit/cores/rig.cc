@@ -89,8 +89,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Checksum checksum_at(Extent extent) const {
     for (const owner::Copy& copy : core.copies().by_slot()) {
       if (copy.extent && copy.extent->offset == extent.offset) {
-        const auto [castagnoli, ieee] = copy.value.checksum;
-        return {castagnoli, *ieee != 0 ? *ieee : ~castagnoli};
+        const auto [castagnoli, ieee, is_ieee_zero] = copy.value.checksum;
+        return {castagnoli, *ieee != 0 ? *ieee : ~castagnoli + (has_changed_old_values ? 1 : 0)};
       }
     }
     return {};
@@ -278,6 +278,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   const LinkId link;
   Duration own_backlog{};
   bool is_replaced = false;
+  bool has_changed_old_values = false;
   bool has_ended = false;
   Incarnation self{};
   Duration latency{};
@@ -384,6 +385,10 @@ owner::Owner& Rig::owner(size_t host) {
 
 transfer::Transport& Rig::transport(size_t host) {
   return *nodes_.at(host);
+}
+
+void Rig::change_old_values(size_t host) {
+  nodes_.at(host)->has_changed_old_values = true;
 }
 
 std::vector<SlotId>& Rig::hits(size_t host) {

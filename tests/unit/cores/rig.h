@@ -62,6 +62,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void set_backlog(size_t host, Duration backlog);  // As its transport measures it.
   bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
   void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
+  void change_old_values(size_t host);              // So that their first CRC stays.
   void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }
   void hold_next_pull() { holds_next_pull_ = true; }  // It is for the test to end.
   void hold_checks(bool holds);                       // Meanwhile no check of a pool ends.

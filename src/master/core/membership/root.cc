@@ -319,16 +319,12 @@ void Root::poll(Time now) {
 
 // A decided upgrade waits for a node that is unheard, or has gone back. Once any disk has risen,
 // which is closed to the old program, the only way is forward.
-//
-// A log from before kOldestPeerFormat needs no order. It rises that far without waiting for any
-// node, since no program that lacks that format is served.
 void Root::complete_upgrade() {
   Format format = context_.groups.format();
   if (leader_->proposals.format() < kNewestFormat && is_finishing_upgrade()) {
     leader_->is_finishing_upgrade = true;  // Later orders can push the decision out.
     if (has_upgrade_decision(context_.fleet.facts()) || !enforced(Safeguard::kDecideBeforeRising)) {
-      const bool is_spoken_by_all = obstacles_to(kNewestFormat, context_.format_status()).empty();
-      format = std::max(format, is_spoken_by_all ? kNewestFormat : kOldestPeerFormat);
+      format = std::max(format, format_to_rise_to(context_.format_status()));
     } else if (leader_->proposals.are_all_applied()) {
       leader_->proposals.add(upgrade_decision());
     }

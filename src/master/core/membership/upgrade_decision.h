@@ -7,6 +7,7 @@
 
 #include "base/format_mark.h"
 #include "master/core/membership/fleet_state.h"
+#include "protocol/upgrade.h"
 
 namespace poolkv::master {
 
@@ -17,6 +18,17 @@ inline protocol::Order upgrade_decision() {
 inline bool has_upgrade_decision(const FleetState::Facts& facts) {
   return std::ranges::count(facts.latest_orders, upgrade_decision().nonce,
                             &protocol::OrderResult::nonce) > 0;
+}
+
+// Once that is committed. A fleet from before kOldestPeerFormat admits no owner until it has risen,
+// so it waits for nobody. Only a node of release 0.3 that is heard keeps it from the newest format.
+inline Format format_to_rise_to(protocol::FormatStatus status) {
+  if (status.fleet < kOldestPeerFormat) {
+    const auto is_unheard = [](const protocol::NodeFormat& node) { return !node.is_linked; };
+    std::erase_if(status.masters, is_unheard);
+    std::erase_if(status.owners, is_unheard);
+  }
+  return obstacles_to(kNewestFormat, status).empty() ? kNewestFormat : kOldestPeerFormat;
 }
 
 }  // namespace poolkv::master

@@ -54,6 +54,9 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   } else if (effect.asker != Incarnation{}) {
     ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
   }
+  if (effect.is_checksum_completed) {
+    ask({.key = key, .tell_holders = true, .about = state_.records().find(key)->value.id}, now);
+  }
   repairer_.on_applied(key, effect, now);
   rescues_.on_applied(effect, now);
   if (effect.record_changed) {

@@ -41,11 +41,21 @@ struct Sweep {
   uint32_t page = 0;
 };
 
+// What the holders of a value from before format 12 have read: see CrcMigration.
+struct CompleteChecksum {
+  static constexpr Format kSince = Format::k13;
+
+  Digest key;
+  WriteId value;
+  uint32_t ieee = 0;
+  bool is_disputed = false;  // Then the value is lost.
+};
+
 // A log entry is a batch of these.
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
                  Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit, Sweep,
-                 Salt, protocol::RowReport>;
+                 Salt, protocol::RowReport, CompleteChecksum>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -60,6 +70,7 @@ struct Effect {
   protocol::Decided decided;
   Incarnation evictor{};
   std::optional<protocol::EventKind> event;
+  bool is_checksum_completed = false;
   bool fenced = false;
   std::vector<protocol::NamespaceGeneration> begun;  // By clears.
   std::vector<Digest> swept;

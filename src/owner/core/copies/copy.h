@@ -30,7 +30,8 @@ struct Copy {
   std::optional<Extent> extent;  // Empty until there is room.
   bool whole = false;            // The bytes are in place, and must never change.
   Integrity integrity = Integrity::kTrusted;
-  bool was_filled_in_place = false;
+  bool was_filled_in_place = false;      // Or got its second CRC late. Workers verify its views.
+  std::optional<uint32_t> ieee_as_read;  // By its latest check.
 
   Epoch grant{};  // May be served while this is its shard's epoch.
   // Empty until a record has told it. The value ends with its generation.

@@ -52,6 +52,7 @@ bool DiskOperations::on_done(const DiskCompletion& completion) {
     has_failed_latest_write_ = has_failed && !operation.is_overdue;
   } else if (operation.done) {  // One that was abandoned has failed for that.
     copy.is_unreadable = has_failed;
+    copy.ieee_as_read = completion.ieee;
     reads_fail_since_ =
         has_failed ? std::optional(reads_fail_since_.value_or(context_.now)) : std::nullopt;
   }

@@ -154,6 +154,8 @@ void Scrubber::on_checked(const std::vector<Checksum>& found) {
       condemn(*item.copy);
     } else if (!is_good) {
       suspect(item.value);
+    } else if (item.copy) {
+      item.copy->ieee_as_read = *found[index].ieee;
     }
     context_.counters.scrubbed_bytes += batch.is_for_saves ? 0 : batch.extents[index].size;
   }
