@@ -79,7 +79,7 @@ class ChangingFleet:
         (self.hosts.dir / f"{disk}-backup").rename(self.hosts.dir / disk)
 
     def found_anew(self) -> None:
-        """The steps that `poolkv reset` prints, for the masters that are listed."""
+        """The steps of docs/operating/disasters.md, for the masters that are listed."""
         self.cut_power()
         for name in self.listed:
             self.wipe(name)

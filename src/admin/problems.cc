@@ -94,14 +94,14 @@ void check_groups(const FleetStatus& status, Problems& found) {
         "--fresh any owner that joined while a backup ran by itself. If groups stay without a "
         "leader after "
         "that, put the other disks back too, unless values were saved through the backups. "
-        "Only if nothing helps, format the fleet anew, as `poolkv reset` explains",
+        "Only if nothing helps, format the fleet anew, as docs/operating/disasters.md explains",
         lost.size()));
   } else if (!lost.empty() && status.unheard.empty()) {
     const bool has_root = lost.front() == kRootGroup;
     found.push_back(fmt::format(
         "{} shards{} have stopped, because most of their masters have empty disks; put the right "
-        "disks back, also those of former hosts, or format the fleet anew, as `poolkv reset` "
-        "explains",
+        "disks back, also those of former hosts, or format the fleet anew, as "
+        "docs/operating/disasters.md explains",
         lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : ""));
   }
   if (!status.root_has_leader) {

@@ -48,9 +48,8 @@ std::string sentence_for(const protocol::RollCall& call) {
   std::string advice = "start every master on its own disk";
   if (call.can_be_excused) {
     advice = fmt::format(
-        "bring them back, or only if they are gone for good run {} on each waiting master's host",
-        owners.size() > kMostNamed ? "what `poolkv recover --masters` prints"
-                                   : "`" + command_for(call.awaited) + "`");
+        "bring them back, or only if they are gone for good run `{}` on each waiting master's host",
+        command_for(call.awaited));
   } else if (!masters.empty()) {
     advice += ", and list in --masters no name that was never added";
   }

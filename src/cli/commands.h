@@ -43,7 +43,6 @@ int namespaces(Flags& flags, const Arguments& arguments);
 // recovery_commands.cc
 int recover(Flags& flags, const Arguments& arguments);
 int reclaim_disks(Flags& flags, const Arguments& arguments);
-int reset(Flags& flags, const Arguments& arguments);
 
 // upgrade_commands.cc
 int upgrade(Flags& flags, const Arguments& arguments);

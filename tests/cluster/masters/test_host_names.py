@@ -97,7 +97,6 @@ def test_nobody_is_told_to_format_it_without_a_word_of_the_old_host(hosts, point
     with dropping(*between(master_address(0), NEW_ADDRESS)):
         fleet = fleet_whose_name_has_moved(hosts, point_names, "a")
         wait_until(lambda: "taken over the host name" in fleet.problems(), "the status tells of it")
-        assert "poolkv status" in fleet.tool("reset").stdout
         wait_until(lambda: "taken over the host name" in fleet.nodes["a2"].log(), "so does the log")
         fleet.cut_power()
 

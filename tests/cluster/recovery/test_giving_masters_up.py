@@ -22,7 +22,7 @@ def assert_no_order_is_advised_or_taken(fleet, *disks, gone):
         advice += await_refusal(master, "--without", gone, saying="add --without d")
     fleet.assert_no_wrong_answer("new")
     assert "poolkv recover" not in advice
-    assert "poolkv reset" not in advice
+    assert "format the fleet anew" not in advice
 
 
 def assert_the_order_waits_for_the_owners(fleet):

@@ -155,7 +155,7 @@ def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts
     # The backup was the only voter of the rest, which have lost their last writes.
     wait_until(lambda: fleet.status()["leaderless_shards"] == 3, "only those have stopped")
     fleet.assert_no_wrong_answer("new")
-    wait_until(lambda: "poolkv reset" in fleet.problems(), "the status names the way on")
+    wait_until(lambda: "format the fleet anew" in fleet.problems(), "the status names the way on")
     wait_until(are_all_there, "every key on the other masters is still answered")
 
 
@@ -165,7 +165,7 @@ def test_a_backup_says_why_it_has_stopped_and_can_be_founded_anew_if_the_others_
     fleet.start("a")
 
     wait_until(lambda: "from before a change of members" in fleet.problems(), "the status tells")
-    assert "poolkv reset" not in fleet.problems()
+    assert "format the fleet anew" not in fleet.problems()
     fleet.listed = {"a": fleet.listed["a"]}
     await_refusal(fleet.nodes["a"], "--without-owners", "o0,o1", saying="add --without b,c")
     assert recover(fleet.nodes["a"], "--without", "b,c", "--timeout", "1s").returncode == 1

@@ -50,11 +50,7 @@ def refusal(cluster, *arguments):
     return complaint("poolkv", *arguments, "--dir", cluster.dir)
 
 
-def follow_the_steps_of_reset(cluster):
-    done = run("poolkv", "reset", "--dir", cluster.dir, text=True)
-    assert done.returncode == 1 and "nothing was reset" in done.stderr
-    steps = "stop every master.*empty.*poolkv-master --format.*start"
-    assert re.search(steps, done.stdout, re.IGNORECASE | re.DOTALL), done.stdout
+def format_anew(cluster):
     wipe(*cluster.masters)
     for node in cluster.masters:
         output_of(*node.argv, "--format")
@@ -212,7 +208,7 @@ def test_an_empty_disk_at_another_address_does_not_answer_for_a_master_that_is_d
     addresses = ",".join(node.address for node in (m0, stray, m2))
     access = ["--masters", addresses, "--credentials", cluster.dir / "credentials/operator"]
 
-    assert b"poolkv reset" not in run("poolkv", "status", *access).stdout
+    assert b"format the fleet anew" not in run("poolkv", "status", *access).stdout
 
     m1.restart()
     cluster.tool("wait")
@@ -256,13 +252,12 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_founded_anew(start_c
     m0, m1, m2 = cluster.masters
     store = cluster.connect(0)
     put_all(store, b"old")
-    assert "nothing was reset" in refusal(cluster, "reset")
     m0.kill()
     put_all(store, b"new")
     wipe(m1, m2)
     for node in (m0, m1):
         node.restart()
-    await_refusal(m0, "--without", "m2", saying="poolkv reset")
+    await_refusal(m0, "--without", "m2", saying="format the fleet anew")
     m2.restart()
 
     wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "the status tells of the loss")
@@ -271,18 +266,16 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_founded_anew(start_c
     with pytest.raises(poolkv.Retry):
         reader.get("key/never-put", timeout=3)
 
-    assert "nothing was reset" in refusal(cluster, "reset", "--without", "m1,m2")
     await_refusal(m0, "--without", "m1,m2", saying="groups have stopped")
     assert len(cluster.status()["lost_groups"]) == 49
     with cluster.following_events() as events:
-        follow_the_steps_of_reset(cluster)
+        format_anew(cluster)
         wait_until(lambda: "founding" in [e["event"] for e in events()], "it is told")
     cluster.tool("wait")
     put_eventually(store, "fresh", b"value")
     assert read(reader, "fresh") == b"value"
     assert read(cluster.connect(1), "fresh") == b"value"
     assert values(store) == {None}
-    assert "nothing was reset" in refusal(cluster, "reset")
 
 
 @pytest.mark.parametrize("disks_lost", [2, 3])
@@ -302,7 +295,7 @@ def test_only_the_shards_that_lost_most_disks_stop(start_cluster, disks_lost):
         assert 0 not in lost
         wait_until(lambda: answers(reader) == {b"new", "retry"}, "only those shards have stopped")
 
-        follow_the_steps_of_reset(cluster)
+        format_anew(cluster)
         wait_until(lambda: "founding" in [e["event"] for e in events()], "it is told")
     for owner in cluster.owners:
         cluster.tool("wait", owner.name)
@@ -325,7 +318,7 @@ def test_masters_that_are_gone_for_good_are_left_out_of_a_new_founding(start_clu
     for node in (m0, *cluster.owners):
         node.argv = node.argv_with("--masters", f"m0={m0.address}")
 
-    follow_the_steps_of_reset(cluster)
+    format_anew(cluster)
 
     for owner in cluster.owners:  # Most of the addresses that they have are dead.
         owner.restart()

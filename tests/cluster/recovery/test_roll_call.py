@@ -193,7 +193,7 @@ def test_a_master_on_an_empty_disk_refuses_the_order(fleet: ChangingFleet) -> No
 
 
 @pytest.mark.parametrize("gone", ["c", "c, d"])
-def test_from_afar_recover_only_prints_commands_and_those_work(
+def test_from_afar_recover_is_refused_and_the_command_in_the_status_works(
     fleet: ChangingFleet, gone: str
 ) -> None:
     listed = fleet.listed
@@ -209,10 +209,10 @@ def test_from_afar_recover_only_prints_commands_and_those_work(
 
     done = fleet.tool("recover", "--without", "c")
 
-    assert done.returncode == 1 and "nothing was recovered" in done.stderr
+    assert done.returncode > 0 and "--data-dir" in done.stderr
     assert_none_elects(*masters)
-    commands = re.findall(r"poolkv recover --data-dir .*", done.stdout)
-    for master, command in zip(masters, commands, strict=True):
+    (command,) = re.findall(r"`(poolkv recover --data-dir [^`]*)`", fleet.problems())
+    for master in masters:
         words = shlex.split(command.replace("DIR", str(master.data_dir)), comments=True)
         assert run(*words).returncode == 0
     fleet.assert_serves("saved")

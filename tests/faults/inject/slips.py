@@ -185,10 +185,9 @@ def give_wrong_orders(rig: Rig):
             ["remove", "nobody"],
             ["remove-master", owner.name, "--timeout", "1s"],
             ["add-master", master.name, cluster.address_of(master)],
-            ["reset"],
         ]
         for names in (master.name, f"{master.name},{other.name}", everyone, owner.name):
-            orders += [["recover", "--without", names], ["reset", "--without", names]]
+            orders += [["recover", "--without", names]]
             orders += [other.recovery("--without", names)]
         orders += [other.recovery("--without-owners", owner.name)]
         for words in rig.random.sample(orders * 2, 2 * len(orders)):

@@ -40,7 +40,6 @@ def check_it_stays_stopped(rig: Rig, store: RecordedStore, lost: list[Master]):
     """No order brings back a group that has lost those disks. The other groups lose nothing."""
     cluster, names = rig.cluster, ",".join(master.name for master in lost)
     rig.pause(2, 2)
-    cluster.tool.order("reset", "--without", names)
     for master in cluster.masters:
         if master not in lost:
             cluster.tool.order(*master.recovery("--without", names, "--timeout", "1s"))
@@ -53,7 +52,7 @@ def check_it_stays_stopped(rig: Rig, store: RecordedStore, lost: list[Master]):
 
 
 def found_anew(rig: Rig, store: RecordedStore):
-    """As `poolkv reset` says. The owners run on, and must join the new fleet by themselves."""
+    """As the manual says. The owners run on, and must join the new fleet by themselves."""
     with dead(rig.cluster.masters):
         format_anew(rig, rig.cluster.masters)
     audit.await_service(store)
@@ -64,7 +63,7 @@ def found_anew(rig: Rig, store: RecordedStore):
 def start_afresh(rig: Rig, store: RecordedStore, lost: list[Master]):
     """Those masters run on empty disks."""
     check_it_stays_stopped(rig, store, lost)
-    await_call_for_reset(rig)
+    await_call_to_format(rig)
     found_anew(rig, store)
 
 
@@ -74,8 +73,10 @@ def wipe(rig: Rig, masters: list[Master], damage=Disk.wipe):
             damage(master.disk, rig.random)
 
 
-def await_call_for_reset(rig: Rig):
-    rig.await_status("the status to ask for a reset", lambda s: "reset" in str(s["problems"]))
+def await_call_to_format(rig: Rig):
+    rig.await_status(
+        "the status to ask for that", lambda s: "format the fleet anew" in str(s["problems"])
+    )
 
 
 def wipe_most_disks(rig: Rig, damage=Disk.wipe):
@@ -103,7 +104,7 @@ def mislay_disk(rig: Rig):
             found.disk.back_up()
             found.disk.wipe(rig.random)
             lost.disk.wipe(rig.random)
-        await_call_for_reset(rig)
+        await_call_to_format(rig)
         wipe(rig, [found], Disk.roll_back)
         wait_for("the empty disk to catch up", lambda: lost.page("/readyz") is None and "not ready")
         wipe_if_retired(rig, found)  # The last leader may have seen its successor.
@@ -129,7 +130,7 @@ def lose_most_hosts(rig: Rig):
                 rig.pause(0, 2)
                 for master in gone:
                     master.disk.wipe(rig.random)
-            await_call_for_reset(rig)
+            await_call_to_format(rig)
             found_anew(rig, rig.store(avoiding=[]))
             rig.await_recovery()
         yield daemons
@@ -191,5 +192,5 @@ def miss_masters_in_founding(rig: Rig):
             audit.read(rig.store(avoiding=[]), saved)
             for master in missed:
                 master.disk.wipe(rig.random)
-        await_call_for_reset(rig)
+        await_call_to_format(rig)
         found_anew(rig, rig.store(avoiding=[]))

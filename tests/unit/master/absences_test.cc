@@ -103,9 +103,9 @@ TEST_F(AbsencesTest, NoOrderLeavesAMinority) {
 
 TEST_F(AbsencesTest, NoOrderIsTakenForGroupsThatAreLostAlready) {
   stoppage_ = {.waiting = 1, .linked = {a_, new_disk_id("b", 7), new_disk_id("c", 7)}, .lost = 1};
-  EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("poolkv reset"));
+  EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("format the fleet anew"));
   stoppage_.waiting = 0;  // This master has not restarted, and so calls no roll.
-  EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("poolkv reset"));
+  EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("format the fleet anew"));
 }
 
 TEST_F(AbsencesTest, NoOrderIsAdvisedAgainstAnOwnerThatObjects) {

@@ -81,9 +81,10 @@ TEST_F(RollCallsTest, NorIsANewFormat) {
   hear("a");
   hear_empty("b");
   hear_empty("c");
-  EXPECT_THAT(problems(), Contains(HasSubstr("poolkv reset")));
+  EXPECT_THAT(problems(), Contains(HasSubstr("format the fleet anew")));
   survey_.strangers = {"host:7100"};
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("format the fleet anew"))));
 }
 
 TEST_F(RollCallsTest, BothSidesOfAForkAreNamed) {

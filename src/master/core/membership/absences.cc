@@ -70,7 +70,7 @@ Result<> Absences::check(const protocol::RecoveryOrder& order) const {
     return Error{ErrorCode::kRefused,
                  own_.name +
                      " has an empty disk, and catches up once the others have elected; give the "
-                     "order to those, as `poolkv recover --masters` prints it"};
+                     "order to those, as `poolkv status` prints it"};
   }
   if (Result<> known = check_names(order); !known || !has_stopped) {
     return known;
@@ -97,8 +97,8 @@ Result<> Absences::check(const protocol::RecoveryOrder& order) const {
   if (are_all_lost || (!stoppage_.awaited.empty() && stoppage_.to_give_up.empty())) {
     return Error{ErrorCode::kRefused,
                  "without those masters, the groups lack most of their disks and cannot vouch for "
-                 "their last writes; bring a master back, or format the fleet anew, as `poolkv "
-                 "reset` explains"};
+                 "their last writes; bring a master back, or format the fleet anew, as "
+                 "docs/operating/disasters.md explains"};
   }
   if (stoppage_.is_ignored) {
     return Error{ErrorCode::kRetry,
