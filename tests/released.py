@@ -1,35 +1,33 @@
-"""The programs and the Python package of release 0.1, and 0.2's. `make released` builds them."""
+"""The programs and the Python packages of earlier releases. `make released` builds them."""
 
 import os
 from pathlib import Path
 from typing import Protocol
 
-RELEASED = Path(__file__).resolve().parent.parent / "build/released"
-RELEASED_BIN = RELEASED / "bin"
-RELEASED_PYTHON = RELEASED / "python"
-RELEASED_SOURCE = RELEASED / "source"
-RELEASED_VERSION = "0.1.0"
-RELEASE_0_2 = RELEASED.with_name("released-0.2")
-RELEASE_0_3 = RELEASED.with_name("released-0.3")
+RELEASE_0_1 = Path(__file__).resolve().parent.parent / "build/released"
+RELEASE_0_2 = RELEASE_0_1.with_name("released-0.2")
+RELEASE_0_3 = RELEASE_0_1.with_name("released-0.3")
+RELEASES = {"0.1": RELEASE_0_1, "0.2": RELEASE_0_2, "0.3": RELEASE_0_3}
+
+# The last release, which alone runs beside this one.
+RELEASED_BIN = RELEASE_0_3 / "bin"
+RELEASED_SOURCE = RELEASE_0_3 / "source"
+RELEASED_VERSION = "0.3.0"
+RELEASED_FORMAT = 12
 
 
-# For a script with a `store` of 0.1, whose host has "key": waits until its owner verifies for it.
-AWAIT_END_OF_HITS = """
-import time
-try:
-    while store.get("key", timeout=0):
-        time.sleep(0.02)
-except poolkv.Retry:
-    pass
-"""
+def package_of(release: str) -> Path:
+    """For PYTHONPATH. Were it missing there, Python would quietly take the newest client."""
+    folder = RELEASES[release] / "python"
+    assert any(folder.glob("poolkv/_core*.so")), f"{release} is not built; run `make released`"
+    return folder
 
 
 def with_client(release: str) -> dict[str, str]:
-    """The environment for a Python whose `poolkv` is of "0.1", "0.2" or the "newest"."""
+    """The environment for a Python whose `poolkv` is of that release, or the "newest"."""
     if release == "newest":
         return dict(os.environ)
-    package = {"0.1": RELEASED_PYTHON, "0.2": RELEASE_0_2 / "python"}[release]
-    return os.environ | {"PYTHONPATH": str(package)}
+    return os.environ | {"PYTHONPATH": str(package_of(release))}
 
 
 class Daemon(Protocol):

@@ -1,4 +1,4 @@
-"""Release 0.1 as its users have it, put together from what `make released` has built."""
+"""Release 0.3 as its users have it, put together from what `make released` has built."""
 
 import shutil
 from pathlib import Path

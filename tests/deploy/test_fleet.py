@@ -443,9 +443,6 @@ def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
         pods = fleet.masters() + fleet.owners()
         return [pod for pod in pods if RELEASED_VERSION in pod.spec["containers"][0]["image"]]
 
-    values = yaml.safe_load((fleet.folder / "values.yaml").read_text())
-    del values["owners"]["keepPools"]
-    (fleet.folder / "values.yaml").write_text(yaml.dump(values))
     fleet.take_chart_from(pack_released_chart(tmp_path))
     fleet.follow("Start afresh")
     fleet.take_chart_from(DIST)
@@ -464,7 +461,7 @@ def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
         assert "No upgrade is under way" in fleet.masters()[0].exec("poolkv", "upgrade", "finish")
 
     fleet.api.helm("rollback", "poolkv", NAMESPACE)  # Too late.
-    for refusal in ("reads only format 7", "it speaks wire version 12"):
+    for refusal in ("reads only format 10 to 12", "this program is too old"):
         wait_until(
             lambda text=refusal: any(text in pod.log.read_text() for pod in old_pods()), refusal
         )

@@ -62,14 +62,14 @@ def test_the_package_upgrades_a_running_fleet_and_takes_it_back(
 
         assert "one at a time" in install(current_package(), image)
         assert (image.root / "usr/share/doc/poolkv/operating/upgrades.md").exists()
-        check_masters_speak(10)
-        restart_in_turn()
         check_masters_speak(12)
+        restart_in_turn()
+        check_masters_speak(13)
 
         install(old_package, image)
         restart_in_turn()
         install(current_package(), image)
-        check_masters_speak(10)
+        check_masters_speak(12)
         restart_in_turn()
         assert "No upgrade is under way" in machine.run("poolkv", "upgrade", "finish")
         restart_in_turn()

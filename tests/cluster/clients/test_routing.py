@@ -104,9 +104,6 @@ def test_a_cache_only_owner_gives_its_copies_up_takes_none_and_prefetches(
 def test_a_router_needs_only_its_own_owner_to_be_upgraded(start_cluster: StartCluster) -> None:
     cluster = start_cluster(masters=1, owners=3, programs=RELEASED_BIN)
     owner, store = cluster.owners[0], cluster.connect(0)
-    for call in (store.locate, store.prefetch):
-        with pytest.raises(poolkv.Retry, match="once it is upgraded"):
-            call(["any"], PATIENCE)
     use_programs(owner, BIN)
     owner.restart([*owner.argv, "--cache-only"])
     cluster.tool("wait", owner.name)

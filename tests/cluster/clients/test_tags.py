@@ -1,6 +1,5 @@
 """The keys of `chain_keys` meet few shards, and are plain keys in every other way."""
 
-import os
 import subprocess
 import sys
 from collections.abc import Callable
@@ -9,13 +8,12 @@ import pytest
 
 import poolkv
 from harness import PATIENCE, Cluster, output_of, read, wait_until
-from released import RELEASED_PYTHON
+from released import with_client
 
 SHARDS = 48
 
 OLD_WORKER = """
 import sys, poolkv
-assert not hasattr(poolkv, "tag_index")
 with poolkv.connect(sys.argv[1], 60) as store:
     assert bytes(store.get(sys.argv[2], timeout=60)) == b"new"
     store.put(sys.argv[2], b"old", timeout=60)
@@ -52,7 +50,7 @@ def test_the_tool_and_an_old_client_take_a_tagged_key_for_the_same(
 ) -> None:
     key, socket = store.chain_keys(chain)[-1], cluster.owners[1].socket
     store.put(key, b"new", timeout=PATIENCE)
-    old = os.environ | {"PYTHONPATH": str(RELEASED_PYTHON)}
+    old = with_client("0.3")
     subprocess.run([sys.executable, "-c", OLD_WORKER, socket, key.decode()], env=old, check=True)
     assert read(store, key) == b"old"
     output_of("poolkv", "delete", key.decode(), "--socket", socket)

@@ -16,11 +16,9 @@ from harness import (
     payload,
     read,
     running,
-    spoil,
     wait_until,
 )
-from known_bugs import known_bug, promise
-from released import AWAIT_END_OF_HITS, with_client
+from released import with_client
 
 # Its child stands for a device, which outlives the process that gave it the pages.
 WORKER_WITH_A_DEVICE = """
@@ -47,7 +45,6 @@ with pinning.pinned(address_of(slot), MIB) as write:
 READER = """
 import sys, poolkv
 store = poolkv.connect(sys.argv[1], timeout=60)
-{}
 value = sys.stdin.buffer.read()
 while True:
     try:
@@ -63,7 +60,7 @@ def restart(owner: Node) -> None:
     wait_until(owner.is_ready, "it is back")
 
 
-@pytest.mark.parametrize("client", ["0.2", "newest"])
+@pytest.mark.parametrize("client", ["0.3", "newest"])
 @pytest.mark.parametrize("case", ["plain", "restart", "restart before the death"])
 def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, client):
     cluster = start_cluster(masters=1, owners=2)
@@ -79,9 +76,7 @@ def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, c
         if case == "restart before the death":
             restart(owner)
         worker.kill()
-        if client == "newest":  # The next test has the others.
-            wait_until(lambda: metric(owner, "passing_bytes") <= MIB, "the copied slot is free")
-        wait_until(lambda: metric(owner, "passing_bytes") <= 2 * MIB, "its view has ended")
+        wait_until(lambda: metric(owner, "passing_bytes") <= MIB, "the copied slot is free")
         if case == "restart":
             restart(owner)
         store = cluster.connect(0)
@@ -109,7 +104,7 @@ input()
 """
 
 
-@pytest.mark.parametrize("client", ["0.1", pytest.param("0.2", marks=known_bug(664)), "newest"])
+@pytest.mark.parametrize("client", ["0.3", "newest"])
 def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, client):
     (owner,) = start_cluster(masters=1, owners=1, replicas=1).owners
     command = sys.executable, "-c", WORKER_WITH_A_COPIED_SLOT, owner.socket
@@ -117,11 +112,11 @@ def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, 
         assert worker.stdout.readline() == "reserved\n"
         wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "both count")
     wait_until(lambda: metric(owner, "passing_bytes") <= MIB, "its death is seen")
-    with promise():  # A quarantine would take twice as long.
-        wait_until(lambda: metric(owner, "passing_bytes") == 0, "the slot is free", 15)
+    # A quarantine would take twice as long.
+    wait_until(lambda: metric(owner, "passing_bytes") == 0, "the slot is free", 15)
 
 
-@pytest.mark.parametrize("client", ["0.1", "0.2", "newest"])
+@pytest.mark.parametrize("client", ["0.3", "newest"])
 @pytest.mark.parametrize("case", ["plain", "restart"])
 def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, case, client):
     flags = ["--owner-flags=--trust-memory yes --scrub-rate 0"]
@@ -137,21 +132,5 @@ def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, 
             restart(owner)
         assert read(store, "key") == value
         write(b"late")
-    reader = READER.format(AWAIT_END_OF_HITS if client == "0.1" else "")
-    command = sys.executable, "-c", reader, owner.socket
+    command = sys.executable, "-c", READER, owner.socket
     run(command, input=value, env=with_client(client), check=True, timeout=PATIENCE)
-
-
-@known_bug(27)
-def test_the_first_view_of_a_client_of_0_1_is_verified(start_cluster):
-    flags = ["--owner-flags=--trust-memory no --scrub-rate 0"]
-    for _ in range(5):  # The owner may happen to notice the client in time.
-        cluster = start_cluster(masters=1, owners=2, flags=flags)
-        owner, store, value = cluster.owners[0], cluster.connect(0), payload("value", MIB)
-        store.put("key", value, timeout=PATIENCE)
-        spoil(owner, store, "key")
-        command = sys.executable, "-c", READER.format(""), owner.socket
-        done = run(command, input=value, stderr=PIPE, env=with_client("0.1"), timeout=PATIENCE)
-        assert not done.stderr
-        with promise():
-            assert done.returncode == 0

@@ -13,7 +13,7 @@ import pytest
 import poolkv
 from harness import BIN, PATIENCE, put_eventually, read, running, wait_until
 from hosts import Hosts, masters_at
-from released import RELEASE_0_2
+from released import RELEASED_BIN
 
 MASTERS = masters_at("a")
 BEHIND_THE_RELAY = "127.0.1.99:7100"
@@ -135,7 +135,7 @@ def test_a_repeated_clear_ends_nothing_in_a_remade_namespace(hosts, link):
         assert read(store, "key") == b"value"
 
 
-@pytest.mark.parametrize("link", [RELEASE_0_2 / "bin"], indirect=True, ids=["in format 11"])
+@pytest.mark.parametrize("link", [RELEASED_BIN], indirect=True, ids=["in format 12"])
 def test_a_finish_that_arrives_long_after_its_tool_has_ended_does_nothing(
     hosts: Hosts, link: LateLink
 ) -> None:

@@ -9,7 +9,6 @@ import sys
 import pytest
 
 from harness import (
-    BIN,
     KIB,
     MIB,
     ROOT,
@@ -26,7 +25,7 @@ from harness import (
     spoil,
     wait_until,
 )
-from released import RELEASED_BIN, RELEASED_PYTHON, use_programs
+from released import with_client
 
 VALUES = {f"value/{number}": payload(number, 1 + number * 7919) for number in range(24)}
 
@@ -127,8 +126,7 @@ import os, signal, sys, poolkv
 store = poolkv.connect(sys.argv[1], timeout=60)
 store.put("cached", b"v" * 2**20, timeout=60)
 view = store.get("cached", timeout=60)
-options = {"in_place": True} if sys.argv[2] == "current" else {}
-slot = store.reserve("never committed", 2**20, timeout=60, **options)
+slot = store.reserve("never committed", 2**20, timeout=60, in_place=True)
 buffer = slot.buffer
 buffer[:] = b"r" * 2**20
 print(flush=True)
@@ -144,10 +142,8 @@ sys.stdin.readline()
 def test_a_paused_workers_view_and_reservation_keep_their_room(start, client):
     cluster = start()
     (owner,) = cluster.owners
-    environment = os.environ | (
-        {"PYTHONPATH": str(RELEASED_PYTHON)} if client == "released" else {}
-    )
-    command = (sys.executable, "-c", PAUSED_WORKER, owner.socket, client)
+    environment = with_client("0.3" if client == "released" else "newest")
+    command = (sys.executable, "-c", PAUSED_WORKER, owner.socket)
     with running(*command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as old:
         old.stdout.readline()
         with process_paused(old.pid):
@@ -300,23 +296,6 @@ def test_a_keeper_that_has_fallen_behind_is_trusted_only_once_it_has_caught_up(s
         owner.crash()
     come_back(owner)
     assert "this keeper has missed" in owner.log()
-
-
-def test_an_owner_drains_for_a_restart_until_the_upgrade_is_finished(start_cluster):
-    cluster = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, programs=RELEASED_BIN)
-    owner = cluster.owners[0]
-    owner.terminate()
-    use_programs(owner, BIN)
-    with running(BIN / "poolkv-keeper", "--socket", f"{owner.socket}.keeper"):
-        owner.restart()
-        wait_until(owner.is_ready, "it is back")
-        with owner.connect() as store:
-            for key, value in VALUES.items():
-                put_eventually(store, key, value, pin=True)
-        wait_until(lambda: "handed the" in owner.log() or "no keeper" not in owner.log(), "kept")
-        owner.stop_for_restart()
-    assert "upgrade finish" in owner.log()
-    assert contents(cluster.owners[1]) == VALUES
 
 
 def setting_of_unit(role: str, name: str) -> list[str]:

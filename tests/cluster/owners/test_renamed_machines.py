@@ -4,7 +4,7 @@ from contextlib import suppress
 
 from harness import BIN, KIB, Cluster, Node, metric, payload, put_eventually, wait_until
 from reboots import Start, contents
-from released import RELEASE_0_2, use_programs
+from released import RELEASED_BIN, use_programs
 
 PINS = {f"{number}": payload(number, 4 * KIB) for number in range(90)}
 
@@ -49,18 +49,11 @@ def test_two_heirs_on_one_machine_lose_nothing(start_cluster: Start) -> None:
     check_that_all_is_kept_and_parted(fleet, restart_two_holders_on_one_machine(fleet))
 
 
-def test_before_an_upgrade_is_finished_such_heirs_wait(start_cluster: Start) -> None:
-    fleet = start_cluster(masters=1, owners=3, pool_mib=32, programs=RELEASE_0_2 / "bin")
+def test_nor_do_they_before_an_upgrade_is_finished(start_cluster: Start) -> None:
+    fleet = start_cluster(masters=1, owners=3, pool_mib=32, programs=RELEASED_BIN)
     for node in fleet.masters + fleet.owners:
         use_programs(node, BIN)
         node.restart()
         fleet.tool("wait", node.name)
     pair = restart_two_holders_on_one_machine(fleet)
-    for owner in pair:  # It has its leases then, and so has made its claims.
-        with owner.connect() as store:
-            for key in PINS:
-                put_eventually(store, f"later {key}", b"")
-
-    assert not any(owner.is_ready() for owner in pair)
-    fleet.tool("upgrade", "finish")
     check_that_all_is_kept_and_parted(fleet, pair)

@@ -7,16 +7,15 @@ from changing_fleet import ChangingFleet
 
 from harness import wait_until
 from hosts import Hosts
-from known_bugs import known_bug, promise
 from reboots import boot
-from released import RELEASE_0_2
+from released import RELEASED_BIN
 
 
-@pytest.mark.parametrize("by", ["the unit", "hand", pytest.param("0.2", marks=known_bug(720))])
+@pytest.mark.parametrize("by", ["the unit", "hand", "0.3"])
 def test_a_fresh_start_ends_the_units_witness_record(hosts: Hosts, monkeypatch, by: str) -> None:
     monkeypatch.setenv("STATE_DIRECTORY", str(hosts.dir / "state"))  # As the unit does.
-    if by == "0.2":
-        hosts.formatter = RELEASE_0_2 / "bin/poolkv-master"
+    if by == "0.3":
+        hosts.formatter = RELEASED_BIN / "poolkv-master"
     fleet = ChangingFleet(hosts, "abc", 2)
     fleet.put("old")
     for disk in "abc":
@@ -33,7 +32,7 @@ def test_a_fresh_start_ends_the_units_witness_record(hosts: Hosts, monkeypatch, 
         if by == "hand":
             shell.delenv("STATE_DIRECTORY")
         for owner in fleet.owners:
-            program = RELEASE_0_2 / "bin/poolkv-owner" if by == "0.2" else owner.argv[0]
+            program = RELEASED_BIN / "poolkv-owner" if by == "0.3" else owner.argv[0]
             owner.restart([str(program), *owner.argv[1:], "--fresh"])
     for owner in fleet.owners:
         fleet.await_health(owner.name)
@@ -45,6 +44,5 @@ def test_a_fresh_start_ends_the_units_witness_record(hosts: Hosts, monkeypatch, 
     boot([first])
 
     wait_until(lambda: first.is_ready() or "have stopped" in fleet.problems(), "it has been heard")
-    with promise():
-        assert "have stopped" not in fleet.problems(), (fleet.problems(), fleet.gets())
+    assert "have stopped" not in fleet.problems(), (fleet.problems(), fleet.gets())
     fleet.assert_serves("new")

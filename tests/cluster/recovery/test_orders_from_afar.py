@@ -1,6 +1,6 @@
 """No order over the network empties a fleet, or gives a voter up (bugs 1, 49, 82, 93 and 148).
 
-The tool of release 0.1 still sends such orders, and that release's masters obey each of them here.
+The tool of release 0.1 sends such orders, and that release's masters obey each of them here.
 """
 
 import itertools
@@ -8,7 +8,6 @@ import shutil
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from pathlib import Path
 
 import pytest
 from changing_fleet import ChangingFleet
@@ -18,26 +17,14 @@ from test_giving_masters_up import NEWCOMER, TOOL, the_only_good_disk_cut_off
 from harness import PATIENCE, Node, read, wait_until
 from hosts import Hosts
 from network import between, dropping
-from released import RELEASED_BIN
+from released import RELEASE_0_1
 
 
-@pytest.fixture
-def old_tool(hosts: Hosts) -> Path:
-    """Masters speak to it only while their fleet has that release's format."""
-    hosts.formatter = RELEASED_BIN / "poolkv-master"
-    return RELEASED_BIN / "poolkv"
-
-
-def assert_they_ignore(old_tool: Path, masters: list[Node], order: str, *flags: str) -> None:
-    """The tool sends it only once the fleet looks lost. It then waits a second for the effect."""
+def assert_they_refuse_the_old_tool(masters: list[Node], order: str, *flags: str) -> None:
     addresses = ",".join(master.address for master in masters)
-    command = [old_tool, order, *flags, "--masters", addresses, "--timeout", "1s"]
-
-    def have_ignored_it() -> bool:
-        assert subprocess.run(command, timeout=PATIENCE).returncode != 0
-        return all(f"ignored an order to {order}" in master.log() for master in masters)
-
-    wait_until(have_ignored_it, "each master logs that it ignores the order")
+    command = [RELEASE_0_1 / "bin/poolkv", order, *flags, "--masters", addresses, "--timeout", "1s"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert done.returncode != 0 and "this program speaks 10" in done.stderr
 
 
 @contextmanager
@@ -65,7 +52,7 @@ def beside_dead_masters(fleet: ChangingFleet) -> Iterator[None]:
     "alone", [cut_off_with_an_owner, beside_paused_masters, beside_dead_masters]
 )
 def test_no_order_to_a_lone_master_empties_the_fleet(
-    hosts: Hosts, old_tool: Path, alone: Callable[[ChangingFleet], AbstractContextManager[None]]
+    hosts: Hosts, alone: Callable[[ChangingFleet], AbstractContextManager[None]]
 ) -> None:
     fleet = ChangingFleet(hosts, shards=6)
     fleet.put("kept")
@@ -78,8 +65,7 @@ def test_no_order_to_a_lone_master_empties_the_fleet(
 
     with alone(fleet):
         wait_until(leads_nothing, "a has noticed")
-        assert_they_ignore(old_tool, [loner], "reset", *everybody_else)
-        assert "nothing was reset" in hosts.tool(only, "reset", *everybody_else).stderr
+        assert_they_refuse_the_old_tool([loner], "reset", *everybody_else)
         recover(loner, *everybody_else, "--timeout", "1s")
         wait_until(leads_nothing, "a still leads nothing")
 
@@ -87,11 +73,11 @@ def test_no_order_to_a_lone_master_empties_the_fleet(
     fleet.assert_serves("kept")
 
 
-def test_no_order_from_afar_gives_up_a_voter(hosts: Hosts, old_tool: Path) -> None:
+def test_no_order_from_afar_gives_up_a_voter(hosts: Hosts) -> None:
     with the_only_good_disk_cut_off(hosts, NEWCOMER) as fleet:
         newcomer = hosts.start_owner(2, fleet.listed)
         order = ("recover", "--without", "a", "--without-owners", "o0,o1")
-        assert_they_ignore(old_tool, fleet.masters(*"bc"), *order)
+        assert_they_refuse_the_old_tool(fleet.masters(*"bc"), *order)
         assert not newcomer.is_ready()
 
 

@@ -10,7 +10,8 @@ import pytest
 from harness import BIN, KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until, worker
 from hosts import masters_at
 from known_bugs import known_bug, promise
-from released import RELEASE_0_2
+from reboots import Start
+from released import RELEASED_BIN
 
 POOL_MIB = 64
 BLOCK = 256 * KIB
@@ -157,7 +158,7 @@ COPIES_BESIDE_VIEWS = """
 
 @pytest.mark.parametrize(
     ("values", "programs"),
-    [(30, BIN), (1, BIN), pytest.param(1, RELEASE_0_2 / "bin", marks=known_bug(130))],
+    [(30, BIN), (1, BIN), (1, RELEASED_BIN)],
 )
 def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
     start_cluster, values, programs
@@ -178,8 +179,7 @@ def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(
     with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket, str(values)) as copier:
         assert copier.stdout.readline() == "it copies\n"
         wait_until(lambda: not any(store.delete_many(copied, timeout=PATIENCE)), "they are deleted")
-        with promise():
-            assert not any("is full" in error for error in errors_of_pinning(half))
+        assert not any("is full" in error for error in errors_of_pinning(half))
         assert copier.poll() is None
 
 
@@ -195,3 +195,27 @@ def test_copies_beside_full_views_bring_other_hosts_values(start_cluster, call):
     buffers = [bytearray(BLOCK) for _ in keys]
     assert getattr(store, call)(keys, buffers, timeout=PATIENCE) == [BLOCK] * len(keys)
     assert buffers == list(map(value_of, keys))
+
+
+@known_bug(130, by_a_race=True)
+@pytest.mark.usefixtures("one_leader")
+def test_nor_does_it_hold_more_than_its_budget_in_a_failover(start_cluster: Start) -> None:
+    """A value that followers have found is in no index, until the next leader grants it."""
+    cluster = start_cluster(owners=2, replicas=1, pool_mib=96, flags=("--shards", 2))
+    here, there = cluster.connect_to_all()
+    for number in range(32):
+        put_eventually(here, f"viewed {number}", b"x" * MIB, pin=True)
+    put_eventually(there, "copied 0", b"x" * 30 * MIB, pin=True)
+    name = max(cluster.status()["masters"], key=lambda master: master["leads"])["name"]
+    leader = next(master for master in cluster.masters if master.name == name)
+    copy = "    store.get_many_into("
+    script = COPIES_BESIDE_VIEWS.replace(copy, f"    os.kill({leader.pid}, signal.SIGKILL)\n{copy}")
+
+    with worker(script, cluster.owners[0].socket, "1") as copier:
+        assert copier.stdout.readline() == "it copies\n"
+        leader.kill()
+        wait_until(lambda: not any(there.delete_many(["copied 0"])), "it is deleted")
+        with promise():
+            wait_until(
+                lambda: not metric(cluster.owners[0], "passing_bytes"), "its room is free", 10
+            )

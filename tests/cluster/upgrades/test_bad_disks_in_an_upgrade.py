@@ -1,11 +1,11 @@
-"""Before an upgrade from 0.2 is finished too, no save waits for a disk that does not read."""
+"""Before an upgrade from 0.3 is finished too, no save waits for a disk that does not read."""
 
 import pytest
 from disk_shim import DiskShim
 
 from harness import BIN, KIB, metric, payload, wait_until
 from reboots import Start, put_on_disks
-from released import RELEASE_0_2, use_programs
+from released import RELEASED_BIN, use_programs
 
 VALUES = {f"key {number}": payload(number, 512 * KIB) for number in range(100)}
 OLDEST = list(VALUES)[:8]
@@ -14,9 +14,7 @@ OLDEST = list(VALUES)[:8]
 @pytest.mark.parametrize("fault", ["hung", "failing"])
 def test_a_holder_saves_values_that_lie_on_a_bad_disk(start_cluster: Start, fault: str) -> None:
     flags = ("--shards", 2, "--disk", "128MiB")
-    fleet = start_cluster(
-        masters=1, owners=2, pool_mib=32, flags=flags, programs=RELEASE_0_2 / "bin"
-    )
+    fleet = start_cluster(masters=1, owners=2, pool_mib=32, flags=flags, programs=RELEASED_BIN)
     shim = DiskShim(fleet.dir / "fault")
     for node in fleet.masters + fleet.owners:
         node.stop_for_restart() if node in fleet.owners else node.terminate()

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import BIN, ROOT, output_of
-from released import RELEASE_0_2, RELEASE_0_3, RELEASED_BIN
+from released import RELEASE_0_1, RELEASE_0_2, RELEASE_0_3
 
 FORMATS = re.findall(r"^  k(\d+) = ", (ROOT / "src/base/format.h").read_text(), re.MULTILINE)
 # A template's parameter, what never leaves its process, and a kept pool's own layout.
@@ -32,7 +32,7 @@ def test_each_format_is_as_recorded(number: str) -> None:
 
 
 def test_the_record_of_format_10_has_the_bytes_of_release_0_1() -> None:
-    assert bytes_of(recorded("10")) == bytes_of(printed(RELEASED_BIN / "record-format"))
+    assert bytes_of(recorded("10")) == bytes_of(printed(RELEASE_0_1 / "bin/record-format"))
 
 
 @pytest.mark.parametrize(("number", "release"), [("11", RELEASE_0_2), ("12", RELEASE_0_3)])

@@ -8,14 +8,14 @@ import pytest
 
 from harness import BIN, output_of, wait_until
 from reboots import Start, boot, shut_down, start_with_disks
-from released import RELEASE_0_2, use_programs
+from released import RELEASED_BIN, use_programs
 
 
 @pytest.mark.parametrize("who_remembers", ["the root", "the owners"])
 def test_an_upgraded_fleet_starts_though_owners_have_former_disks(
     start_cluster: Start, who_remembers: str
 ) -> None:
-    fleet = start_with_disks(partial(start_cluster, programs=RELEASE_0_2 / "bin"), "64MiB")
+    fleet = start_with_disks(partial(start_cluster, programs=RELEASED_BIN), "64MiB")
     master = fleet.masters[0]
     nodes = [master, *fleet.owners]
     shut_down(fleet.owners)

@@ -2,7 +2,9 @@
 
 from pathlib import Path
 
-from harness import BIN, metric, put_eventually, wait_until
+from old_fleets import pin_with_client, start_as_new
+
+from harness import metric, wait_until
 from reboots import Start, contents
 from released import RELEASE_0_2
 
@@ -15,11 +17,12 @@ def test_an_order_that_release_0_2_has_ignored_is_void(start_cluster: Start) -> 
     Path(f"{owner.socket}.fresh").touch()
     owner.crash()
     owner.restart()
-    with owner.connect() as store:
-        put_eventually(store, "later", b"value", pin=True)
+    wait_until(owner.is_ready, "it is back")
+    pin_with_client("0.2", owner, {"later": b"value"})
     wait_until(lambda: metric(owner, "pool_kept"), "the pool is kept")
 
     owner.stop_for_restart()
-    owner.restart([str(BIN / "poolkv-owner"), *owner.argv[1:]])
+    fleet.masters[0].terminate()
+    start_as_new(fleet.masters + fleet.owners)
 
     assert contents(owner, ["later"]) == {"later": b"value"}

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import BIN, put_eventually
+from harness import BIN, wait_until
 from hosts import Hosts, masters_at
 from released import RELEASE_0_2, use_programs
 
@@ -14,17 +14,21 @@ MASTERS = masters_at("m0", "m1", "m2")
 def test_an_upgraded_owner_joins_a_fleet_with_padded_addresses(hosts: Hosts, network: str) -> None:
     founded = {name: at.replace("127.0.1.", network) for name, at in MASTERS.items()}
     hosts.formatter = OLD / "poolkv-master"
+    masters = []
     for name, at in MASTERS.items():
         hosts.format(name, founded, "--shards", 2, "--replicas", 1)
         own = ["--name", name, "--data-dir", hosts.dir / name]
-        hosts._start(str(hosts.formatter), name, at, founded, own)
+        masters.append(hosts._start(str(hosts.formatter), name, at, founded, own))
     owner = hosts.start_owner(0, MASTERS)  # Its own settings have no zeros.
     use_programs(owner, OLD)
     owner.restart()
-    hosts.await_health(MASTERS, "o0")
-    put_eventually(hosts.connect(owner), "key", b"value")
+    wait_until(owner.is_ready, "it has joined")
 
+    for node in (*masters, owner):
+        node.kill()
     use_programs(owner, BIN)
+    for name in MASTERS:
+        hosts.start_master(name, MASTERS)
     owner.restart()
     waited = hosts.tool(MASTERS, "wait", "o0", "--timeout", "15s")
     assert waited.returncode == 0, waited.stderr + owner.log()[-900:]

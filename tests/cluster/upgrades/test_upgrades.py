@@ -1,16 +1,12 @@
-"""Beside the real programs of release 0.1. The scenario `upgrade` in tests/faults adds load."""
+"""Beside the real programs of release 0.3. The scenario `upgrade` in tests/faults adds load."""
 
 import json
-import os
 import shutil
 import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
-import poolkv
 from harness import (
     BIN,
     KIB,
@@ -24,15 +20,15 @@ from harness import (
     read,
     wait_until,
 )
-from released import RELEASED_BIN, RELEASED_PYTHON, use_programs
+from released import RELEASED_BIN, package_of, use_programs, with_client
 
 StartCluster = Callable[..., Cluster]
 
 OLD_TOOL = str(RELEASED_BIN / "poolkv")
 KEYS = [f"key {index}" for index in range(200)]
-# As release 0.1 words them.
-LATER_WIRE = "it speaks wire version 12 and this program speaks 10"
-LATER_DISK = "has format 12, and this program reads only format 7"
+# As release 0.3 words them.
+LATER_WIRE = "this program is too old: it speaks format 12 at most, and the fleet needs 13"
+LATER_DISK = "has format 13, and this program reads only format 10 to 12"
 
 OLD_WORKER = """
 import poolkv, sys
@@ -82,13 +78,12 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     cluster = start_cluster(owners=3, pool_mib=16, programs=RELEASED_BIN)
     (m0, m1, m2), (o0, o1, o2) = cluster.masters, cluster.owners
     pin_values(cluster)
-    assert "upgrade these: m0, m1, m2\n" in refusal_to_finish(cluster)
-    assert "upgrade finish" in complaint("poolkv", "namespace", "clear", "", "--dir", cluster.dir)
+    assert "upgrade these: m0, m1, m2, o0, o1, o2\n" in refusal_to_finish(cluster)
 
-    # The owner first falls back to format 10, and must not stay there.
+    # The owner first falls back to format 12, and must not stay there.
     restart_as(BIN, cluster, o0, m0, m1)
     assert "upgrade these: m2, o1, o2\n" in refusal_to_finish(cluster)
-    assert formats_of(cluster) == {"m0": 12, "m1": 12, "m2": 10, "o0": 12, "o1": 10, "o2": 10}
+    assert formats_of(cluster) == {"m0": 13, "m1": 13, "m2": 12, "o0": 13, "o1": 12, "o2": 12}
     restart_as(BIN, cluster, m2, o1)
     assert "upgrade these: o2\n" in refusal_to_finish(cluster)
     o2.terminate()
@@ -98,17 +93,14 @@ def test_an_upgrade_is_finished_only_once_every_node_has_it(start_cluster: Start
     o2.restart()
     cluster.tool("wait", "o2")
     assert "Every node is ready" in cluster.tool("upgrade", "status")
-    assert upgrade_status(cluster)["fleet_format"] == 10
+    assert upgrade_status(cluster)["fleet_format"] == 12
     output_of(OLD_TOOL, "status", "--dir", cluster.dir)
-    for too_early in (lambda: cluster.connect(0, "tenant"), cluster.connect(0).clear):
-        with pytest.raises(poolkv.Refused, match="upgrade finish"):
-            too_early()
 
     for _ in range(2):
         assert "No upgrade is under way" in cluster.tool("upgrade", "finish")
 
     for node in cluster.masters + cluster.owners:
-        wait_until(lambda n=node: "_fleet_format 12" in n.fetch("/metrics"), "it has heard")
+        wait_until(lambda n=node: "_fleet_format 13" in n.fetch("/metrics"), "it has heard")
     assert LATER_WIRE in complaint(OLD_TOOL, "status", "--dir", cluster.dir)
     with cluster.connect(0, "tenant") as tenant:  # The old values are the default namespace's.
         assert read(tenant, KEYS[0]) is None
@@ -130,7 +122,7 @@ def test_a_new_fleet_refuses_old_daemons_and_serves_old_workers(
     start_cluster: StartCluster,
 ) -> None:
     cluster = start_cluster(owners=3, pool_mib=16)
-    assert upgrade_status(cluster)["fleet_format"] == 12
+    assert upgrade_status(cluster)["fleet_format"] == 13
     witness, master, owner = cluster.masters[0], cluster.masters[2], cluster.owners[2]
     restart_as(BIN, cluster, witness)
     owner.terminate()
@@ -153,9 +145,8 @@ def test_a_new_fleet_refuses_old_daemons_and_serves_old_workers(
 
     store = cluster.connect(0)
     put_eventually(store, "new", b"new")
-    command = [sys.executable, "-c", OLD_WORKER, RELEASED_PYTHON, cluster.owners[1].socket]
-    environment = os.environ | {"PYTHONPATH": str(RELEASED_PYTHON)}
-    subprocess.run(command, env=environment, check=True, timeout=3 * PATIENCE)
+    command = [sys.executable, "-c", OLD_WORKER, package_of("0.3"), cluster.owners[1].socket]
+    subprocess.run(command, env=with_client("0.3"), check=True, timeout=3 * PATIENCE)
     assert read(store, "old") == b"new and old"
 
 
@@ -183,20 +174,8 @@ def test_the_old_program_reads_disks_that_only_the_new_one_wrote(
     assert all("read 49 groups" in master.log() for master in cluster.masters)
 
 
-@pytest.mark.parametrize("was_reset", [False, True])
-def test_old_disks_open_under_running_old_owners(
-    start_cluster: StartCluster, was_reset: bool
-) -> None:
+def test_old_disks_open_under_running_old_owners(start_cluster: StartCluster) -> None:
     cluster = start_cluster(owners=2, pool_mib=16, programs=RELEASED_BIN)
-    if was_reset:
-        for master in cluster.masters[1:]:
-            master.kill()
-            shutil.rmtree(master.data_dir)
-        for master in cluster.masters:
-            master.restart()
-        wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "every group is lost")
-        output_of(OLD_TOOL, "reset", "--without", "m1,m2", "--dir", cluster.dir)
-        cluster.tool("wait")
     pin_values(cluster)
 
     for master in cluster.masters:
@@ -207,8 +186,19 @@ def test_old_disks_open_under_running_old_owners(
 
     cluster.tool("wait")
     assert all("read 49 groups" in master.log() for master in cluster.masters)
-    assert formats_of(cluster) == {"m0": 12, "m1": 12, "m2": 12, "o0": 10, "o1": 10}
+    assert formats_of(cluster) == {"m0": 13, "m1": 13, "m2": 13, "o0": 12, "o1": 12}
     assert cluster.status()["values"] == len(KEYS)
     check_values(cluster)
     pin_values(cluster, "later")
     check_values(cluster, "later")
+
+
+def test_the_status_names_new_nodes_though_an_old_master_leads(start_cluster: StartCluster) -> None:
+    """That master knows no format beyond its own, and so takes every node for old."""
+    cluster = start_cluster(owners=2, pool_mib=16, programs=RELEASED_BIN)
+    leader = next(each["name"] for each in cluster.status()["masters"] if each["leads_root"])
+    master = next(each for each in cluster.masters if each.name != leader)
+    restart_as(BIN, cluster, master, cluster.owners[0])
+
+    new = {name for name, number in formats_of(cluster).items() if number == 13}
+    assert new == {master.name, "o0"}

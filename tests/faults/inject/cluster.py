@@ -16,7 +16,7 @@ from faults.inject.owner_disk import OwnerDisk
 from faults.inject.process import Daemon, Process, with_flag
 from faults.inject.sandbox import Unsupported
 from faults.record.tool import PATIENCE, Stuck, Tool, wait_for
-from released import RELEASED_BIN, RELEASED_PYTHON
+from released import RELEASED_BIN, package_of
 
 ROLES = ("master", "owner", "operator")
 
@@ -77,7 +77,7 @@ class Owner(Daemon):
 class Cluster:
     def __init__(self, shape: Shape, programs: Path, record: Path, scratch: Path):
         self.shape = shape
-        os.environ["POOLKV_SPREAD_FROM"] = str(shape.spread_from)  # Release 0.1 lacks the flag.
+        os.environ["POOLKV_SPREAD_FROM"] = str(shape.spread_from)
         self.workers: list[Process] = []
         self.programs, self._record, self._scratch = programs, record, scratch
         self._spares: list[Daemon] = []  # They are not kept running, nor struck at random.
@@ -182,7 +182,7 @@ class Cluster:
             owner.argv = with_flag(owner.argv, "--masters", listing(self._addresses))
 
     def add_worker(self, owner: Owner, *flags, released: bool = False) -> Process:
-        argv = ["env", f"PYTHONPATH={RELEASED_PYTHON}"] * released
+        argv = ["env", f"PYTHONPATH={package_of('0.3')}"] if released else []
         argv += [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
         argv += ["--build", self.programs.parent]
         name = f"{owner.name}w{len(self.workers)}"

@@ -1,4 +1,4 @@
-"""The rolling upgrade from release 0.1 of docs/operating/upgrades.md. It may lose no value."""
+"""The rolling upgrade from release 0.3 of docs/operating/upgrades.md. It may lose no value."""
 
 import json
 import subprocess
@@ -12,9 +12,7 @@ from faults.inject.rig import Rig
 from faults.record import audit
 from faults.record.tool import PATIENCE, Stuck
 from faults.record.workloads import COLD
-from released import RELEASED_BIN, RELEASED_VERSION, use_programs
-
-RELEASED_FORMAT = 10
+from released import RELEASED_BIN, RELEASED_FORMAT, RELEASED_VERSION, use_programs
 
 
 def roll(rig: Rig, daemons: list[Daemon], programs: Path) -> None:

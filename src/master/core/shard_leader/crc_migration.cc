@@ -10,7 +10,7 @@ constexpr size_t kPollsOfALap = 16;
 constexpr size_t kMostPolls = 4096;
 constexpr size_t kPagesSearchedInAStep = 64;
 constexpr Duration kLongestPoll = 30s;
-constexpr Duration kRestBetweenQuestions = 1s;
+constexpr Duration kRestBetweenCrcQuestions = 1s;
 
 }  // namespace
 
@@ -64,7 +64,7 @@ bool CrcMigration::advance(const Digest& key, Poll& poll, Time now) {
     return false;
   }
   const bool asks = now >= poll.next_questions;
-  poll.next_questions = asks ? now + kRestBetweenQuestions : poll.next_questions;
+  poll.next_questions = asks ? now + kRestBetweenCrcQuestions : poll.next_questions;
   bool has_heard_all = true;
   for (const Incarnation holder : protocol::named(record->holders)) {
     if (!state_.roster().is_gone(holder) && !poll.answers.contains(holder)) {

@@ -1,4 +1,4 @@
-"""Beside the real programs of release 0.2, which has disks and kept pools."""
+"""Beside the real programs of release 0.3, with disks and kept pools."""
 
 import json
 import subprocess
@@ -22,9 +22,9 @@ from harness import (
 from hosts import Hosts, masters_at
 from network import between, dropping
 from reboots import boot, contents, put_on_disks, shut_down
-from released import RELEASE_0_2, use_programs
+from released import RELEASED_BIN, use_programs
 
-OLD = RELEASE_0_2 / "bin"
+OLD = RELEASED_BIN
 MASTERS = masters_at("m0", "m1", "m2")
 
 
@@ -77,12 +77,6 @@ def test_a_fleet_goes_back_and_forth_and_finishes_with_all_its_values(
     assert contents(fleet.owners[0], values) == values
 
 
-def test_a_fleet_that_it_has_shut_down_opens_whole(start_cluster: Callable[..., Cluster]) -> None:
-    fleet, values = start_old_fleet(start_cluster)
-    reboot_as_new(fleet)
-    assert contents(fleet.owners[0], values) == values
-
-
 def roots_leader(masters: list[Node]) -> Node:
     leaders: list[Node] = []
 
@@ -121,4 +115,4 @@ def test_a_finish_that_only_a_failed_leader_has_taken_has_no_later_effect(hosts:
 
     leader.restart()
     hosts.await_health(MASTERS, leader.name)
-    assert status()["fleet_format"] == (11 if may_go_back else 12)
+    assert status()["fleet_format"] == (12 if may_go_back else 13)

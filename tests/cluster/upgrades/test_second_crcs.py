@@ -1,0 +1,144 @@
+"""Values from before format 12 get their second CRC, and none is taken for another (bug K16)."""
+
+import struct
+import subprocess
+import sys
+import zlib
+from contextlib import suppress
+
+import pytest
+from old_fleets import await_second_crcs, pin_with_client, start_as_new
+from same_crcs import RIGHT, as_copy, misplace
+
+import poolkv
+from harness import PATIENCE, ROOT, Cluster, metric, output_of, payload, read, wait_until
+from reboots import Start, shut_down
+from released import RELEASE_0_2, RELEASED_BIN, use_programs, with_client
+
+MISPLACES = """
+import sys, types, poolkv
+from harness import address_of, back_door
+from same_crcs import WRONG
+owner = types.SimpleNamespace(pid=int(sys.argv[2]), name="its owner")
+view = poolkv.connect(sys.argv[1], timeout=60).get("key", timeout=60)
+with view, back_door(owner, address_of(view)) as write:
+    write(WRONG)
+"""
+
+
+def start_old_fleet(
+    start_cluster: Start, owners: int, *more: str, trust: str = "no", value: bytes = RIGHT
+) -> Cluster:
+    flags = ("--shards", 2, f"--owner-flags=--trust-memory {trust} --scrub-rate 0", *more)
+    shape = {"masters": 1, "owners": owners, "replicas": owners, "pool_mib": 32}
+    fleet = start_cluster(**shape, flags=flags, programs=RELEASE_0_2 / "bin")
+    wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
+    if more:
+        await_on_all(fleet, 'disk_state{state="working"}')
+    pin_with_client("0.2", fleet.owners[0], {"key": value})
+    if more:
+        await_on_all(fleet, "disk_written_bytes_total")
+    return fleet
+
+
+def await_on_all(fleet: Cluster, name: str) -> None:
+    wait_until(lambda: all(metric(owner, name) for owner in fleet.owners), name)
+
+
+def misplace_under_0_2(fleet: Cluster) -> None:
+    command = sys.executable, "-c", MISPLACES, fleet.owners[0].socket, str(fleet.owners[0].pid)
+    subprocess.run(command, cwd=ROOT / "tests", env=with_client("0.2"), check=True)
+
+
+def stop(fleet: Cluster) -> None:
+    for owner in fleet.owners:
+        owner.stop_for_restart()
+    shut_down(fleet.masters)
+
+
+def upgrade(fleet: Cluster) -> None:
+    stop(fleet)
+    start_as_new(fleet.masters + fleet.owners)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_value_that_is_misplaced_afterwards_is_not_taken_for_it(
+    start_cluster: Start, restarts: bool
+) -> None:
+    fleet = start_old_fleet(start_cluster, owners=1)
+    for _ in range(1 + restarts):
+        upgrade(fleet)
+        fleet.tool("wait")
+        await_second_crcs(fleet)
+    assert read(fleet.connect(0), "key") == RIGHT
+    misplace(fleet)
+    assert as_copy(fleet.connect(0)) is None
+
+
+@pytest.mark.parametrize("trust", ["no", "yes"])
+def test_copies_that_disagree_are_a_reported_loss_and_never_served(
+    start_cluster: Start, trust: str
+) -> None:
+    fleet = start_old_fleet(start_cluster, owners=2, trust=trust)
+    misplace_under_0_2(fleet)
+    stop(fleet)
+    start_as_new(fleet.masters + fleet.owners[:1])
+
+    store = fleet.connect(0)
+    wait_until(lambda: fleet.status()["lacking_second_crc"] == 1, "the status counts it")
+    assert "lack their second CRC" in str(fleet.status()["warnings"])
+    with pytest.raises(poolkv.Retry):
+        store.get("key", timeout=3)
+    with suppress(poolkv.Retry):
+        assert store.restore(["key"], timeout=3) == []
+
+    with fleet.following_events() as events:
+        start_as_new(fleet.owners[1:])
+        assert read(store, "key") is None
+        wait_until(lambda: "loss" in [each["event"] for each in events()], "it is reported")
+    await_second_crcs(fleet)
+
+
+@pytest.mark.parametrize("owners", [1, 2])
+@pytest.mark.parametrize("trust", ["no", "yes"])
+def test_a_disk_has_the_right_bytes_of_a_copy_in_memory(
+    start_cluster: Start, owners: int, trust: str
+) -> None:
+    fleet = start_old_fleet(start_cluster, owners, "--disk", "64MiB", trust=trust)
+    misplace_under_0_2(fleet)
+    upgrade(fleet)
+    for host in range(owners):
+        assert read(fleet.connect(host), "key") == RIGHT
+    await_second_crcs(fleet)
+
+
+def test_a_value_whose_second_crc_is_zero_is_served(start_cluster: Start) -> None:
+    head = payload("head", 1000)
+    # Its own CRC behind a message gives a constant, which these four bytes then cancel.
+    value = head + struct.pack("<I", zlib.crc32(head) ^ 0x6DD90A9D)
+    assert zlib.crc32(value) == 0
+    fleet = start_old_fleet(start_cluster, owners=2, value=value)
+    upgrade(fleet)
+    assert read(fleet.connect(1), "key") == value
+    fleet.connect(0).put("new", value, timeout=PATIENCE)
+    assert read(fleet.connect(1), "new") == value
+    await_second_crcs(fleet)
+
+
+def test_under_0_3_they_are_served_until_the_upgrade_is_finished(start_cluster: Start) -> None:
+    fleet = start_old_fleet(start_cluster, owners=2)
+    stop(fleet)
+    for node in fleet.masters + fleet.owners:
+        use_programs(node, RELEASED_BIN)
+        node.restart()
+    fleet.tool("wait")
+    output_of(str(RELEASED_BIN / "poolkv"), "upgrade", "finish", "--dir", fleet.dir)
+    upgrade(fleet)
+    fleet.tool("wait")
+    assert read(fleet.connect(0), "key") == RIGHT
+    assert fleet.status()["lacking_second_crc"] == 1
+
+    fleet.tool("upgrade", "finish")
+    await_second_crcs(fleet)
+    misplace(fleet)
+    assert read(fleet.connect(0), "key") == RIGHT
