@@ -13,7 +13,7 @@ third more. If it was paused just then, other workers' puts were refused. That b
 before it reuses its room, and an heir outwaits the lease. For another host's value, the owner fetches and publishes it, and answers without a lease. If the pool needs that
 room before the reader wakes, the reader asks again.
 
-**What stays.** A value that the index cannot show is still leased beyond the budget, about one at a time: in a failover, or under an owner of 0.2.
+**What stays.** A value that the index cannot show is still leased beyond the budget, about one at a time in a failover: `test_nor_does_it_hold_more_than_its_budget_in_a_failover`.
 
 **Tests.** `test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool` stopped its copier at random, 40 or 1,000 times. Now a page of the buffer traps the copy in its midst.
 Also `test_copies_beside_full_views_bring_other_hosts_values`, `Copies.WithoutALeaseCountOnlyIfTheValueHasStayed` and `BorrowedBudgets.*`.

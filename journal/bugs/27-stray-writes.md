@@ -136,3 +136,5 @@ A client of 0.2, with one owner that does not trust its memory, on a busy machin
 | `put_many` of 16 blocks of 2 MiB | 8.9, 11.3, 8.2 ms | 13.7, 12.7, 12.2 ms |
 | `restore_into` of those | 4.9, 5.1, 3.6 ms | 7.7, 6.2, 6.1 ms |
 | `get` of 4 KiB | 1, 1, 1 µs | 27, 27, 102 µs |
+
+**Closed in 0.4,** which [refuses programs before 0.3](../old-programs.md). `test_older_clients.py` and `test_stored_data.py` show that.

@@ -17,3 +17,5 @@
 | Punch the rooms out and back them anew, so that a device keeps only the old pages | A pinned huge page [is only zeroed](27-stray-writes.md#a-late-dma). And a living worker that has those pages registered for reading would get old bytes from then on. |
 
 **Test.** `test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views` is expected to fail with 0.2. None kills a worker during a `save`.
+
+**Closed in 0.4,** which [refuses programs before 0.3](../old-programs.md). `test_older_clients.py` and `test_stored_data.py` show that.

@@ -13,3 +13,5 @@ The manual now gives a way that needs no run by hand: a file `SOCKET.fresh`.
 The status names the owner, and one more `--fresh` ends it.
 
 **Test.** `test_a_fresh_start_ends_the_units_witness_record`, whose case of 0.2 is expected to fail. **Cost.** None.
+
+**Closed in 0.4,** which [refuses programs before 0.3](../old-programs.md). `test_older_clients.py` and `test_stored_data.py` show that.

@@ -14,3 +14,5 @@ A client of 0.1 asks for its second view, so its owner charges it nothing for a 
 **Open** for the streams of 0.1, as bug 781. They take each early block as a hit, and hits cannot be verified. To undo the hiding would give any changed bytes again, which is worse than the wait.
 
 **Tests.** `test_older_clients_hits.py`, whose `test_a_stream_of_0_1_gives_a_local_block_at_once` is expected to fail.
+
+**Bug 781 is closed in 0.4,** which [refuses programs before 0.3](../old-programs.md).

@@ -49,3 +49,8 @@ They know only the CRC32C, so their owner does the rest.
 
 Neither can be closed. All that was recorded of an older value is its length and CRC32C, which both values have. To compare its holders' copies would narrow the gap, but not for a single copy, and of two that
 differ neither is known to be right. And a hit of 0.2 runs only released code.
+
+## Closed in 0.4
+
+That was a wrong guess: to compare the holders closes all but damage that every copy shares. [Old values are migrated](../second-crc-migration.md), and [older clients are refused](../old-programs.md).
+**Tests.** `test_second_crcs.py` and `OldValues.*`.
