@@ -79,10 +79,10 @@ def test_a_value_that_is_misplaced_afterwards_is_not_taken_for_it(
 def test_copies_that_disagree_are_a_reported_loss_and_never_served(
     start_cluster: Start, trust: str
 ) -> None:
-    fleet = start_old_fleet(start_cluster, owners=2, trust=trust)
+    fleet = start_old_fleet(start_cluster, owners=3, trust=trust)
     misplace_under_0_2(fleet)
     stop(fleet)
-    start_as_new(fleet.masters + fleet.owners[:1])
+    start_as_new(fleet.masters + fleet.owners[:2])
 
     store = fleet.connect(0)
     wait_until(lambda: fleet.status()["lacking_second_crc"] == 1, "the status counts it")
@@ -93,7 +93,7 @@ def test_copies_that_disagree_are_a_reported_loss_and_never_served(
         assert store.restore(["key"], timeout=3) == []
 
     with fleet.following_events() as events:
-        start_as_new(fleet.owners[1:])
+        start_as_new(fleet.owners[2:])
         assert read(store, "key") is None
         wait_until(lambda: "loss" in [each["event"] for each in events()], "it is reported")
     await_second_crcs(fleet)

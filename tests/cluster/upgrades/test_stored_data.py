@@ -155,6 +155,7 @@ def test_old_masters_that_never_return_hold_no_upgrade_up(start_cluster: Start) 
 
     assert contents(fleet.owners[1], PINS) == PINS
     assert upgrade_status(fleet)["finished"]
+    fleet.masters[2].kill()
     assert "too old" in complaint(str(RELEASES["0.2"] / "bin/poolkv"), "status", "--dir", fleet.dir)
 
 

@@ -53,7 +53,7 @@ TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
   const Digest key{1, 1};
   ASSERT_TRUE(rig.put_and_get(key));
   // Of the same shard, but not saved. The answers that a leader would give come from here.
-  const protocol::Value value{{1, 2}, {Incarnation{9}, 1}, 4};
+  const protocol::Value value{{1, 2}, {Incarnation{9}, 1}, 4, {5, 6U}};
   const protocol::Read read{
       .deadline = rig.now() + 100ms, .budget_bytes = kMiB, .keys = {value.key}};
   for (const size_t host : {0, 1}) {
@@ -83,7 +83,8 @@ class Fetches : public testing::Test {
     epoch = std::ranges::find(rig.owner(0).copies().by_slot(), Digest{1, 0}, key_of)->grant;
     rig.set_latency(0, 1h);
     tell(protocol::FleetUpdate{.version = LogIndex{1000},
-                               .changed = {{{"x"}, holders[0]}, {{"y"}, holders[1]}}});
+                               .changed = {{{"x"}, holders[0]}, {{"y"}, holders[1]}},
+                               .format = kNewestFormat});
   }
 
   void tell(const protocol::FromMaster& message) {
@@ -96,7 +97,7 @@ class Fetches : public testing::Test {
 };
 
 TEST_F(Fetches, OneThatAQuorumBeganGoesOnWithTheLeadersSources) {
-  const protocol::Value value{{1, 1}, {holders[0], 1}, 4};
+  const protocol::Value value{{1, 1}, {holders[0], 1}, 4, {5, 6U}};
   rig.request(
       protocol::Read{.deadline = rig.now() + 1s, .budget_bytes = kMiB, .keys = {value.key}});
   for (int step = 0; step < 40; ++step) {
@@ -126,7 +127,7 @@ TEST_F(Fetches, SlowDownWhileAllOfThemFail) {
   rig.request(read);
   for (int turn = 0; turn < 30; ++turn) {
     for (const Digest& key : read.keys) {
-      const protocol::Value value{key, {holders[0], key.low}, 4};
+      const protocol::Value value{key, {holders[0], key.low}, 4, {5, 6U}};
       tell(protocol::ShardReply{shard_of(key, 2), epoch,
                                 protocol::Found{.record = {value, holders}, .granted = true}});
     }

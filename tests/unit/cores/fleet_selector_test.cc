@@ -202,7 +202,9 @@ TEST(FleetSelector, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
     rig.owner(0).on_link_up(LinkId{2}, {"m0", "m0"}, kNewestFormat, rig.now());
     tell(rig, LinkId{2}, CheckInReply{fleet});
     tell(rig, LinkId{2}, protocol::Leading{GroupId{1}, Term{99}});
-    tell(rig, LinkId{2}, protocol::FleetUpdate{.version = LogIndex{99}, .changed = {{{"0"}}}});
+    tell(rig, LinkId{2},
+         protocol::FleetUpdate{
+             .version = LogIndex{99}, .changed = {{{"0"}}}, .format = kNewestFormat});
     rig.owner(0).on_link_down(LinkId{2}, rig.now());
     rig.pass(2s);
     EXPECT_TRUE(rig.owner(0).is_ready(rig.now()));

@@ -75,11 +75,12 @@ class QuorumReadsTest : public testing::Test {
     for (uint64_t key = 0; key < keys; ++key) {
       reads_.watch({2, key});
     }
-    const size_t rounds = std::ranges::count(pass(span), '2');
+    keys_asked_of_2_ = 0;
+    pass(span);
     for (uint64_t key = 0; key < keys; ++key) {
       reads_.unwatch({2, key});
     }
-    return rounds;
+    return keys_asked_of_2_;
   }
 
   template <class Kind>
@@ -91,6 +92,7 @@ class QuorumReadsTest : public testing::Test {
     EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
       if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
         asked_ += std::to_string(raw(link));
+        keys_asked_of_2_ += link == LinkId{2} ? 1 + lookup->more_keys->size() : 0;
         id_ = lookup->id;
       }
     }));
@@ -106,6 +108,7 @@ class QuorumReadsTest : public testing::Test {
   QuorumReads reads_{state_, links_,
                      [this](const Digest&, auto, const Vote& verdict) { verdict_ = verdict; }};
   std::string asked_;
+  size_t keys_asked_of_2_ = 0;
   protocol::QuorumReadId id_{};
   std::optional<Vote> verdict_;
 };
