@@ -296,7 +296,9 @@ TEST_F(QuorumReadsTest, MostOfTheBudgetIsKeptForALeaderThatHasFailed) {
     reads_.watch({3, key});
   }
   EXPECT_EQ(pass(HedgePolicy::kFailedAfter - 1ms), "");
-  EXPECT_EQ(std::ranges::count(pass(1ms), '2'), 99);
+  keys_asked_of_2_ = 0;
+  pass(1ms);
+  EXPECT_EQ(keys_asked_of_2_, 99);
   EXPECT_EQ(rounds_for(5000, 0s), kBurst * 4 / 5 - 99 + 50);
 }
 
