@@ -174,8 +174,13 @@ enum class Safeguard {
   kCheckDiskWriter,       // Only the disk of an awaited run ends that wait,
   kSignNoStandIn,         // and no other gets such a label meanwhile.
   kTellOfUnusedDisk,      // No heir looks for the disk of a run that had none.
-  kCheckDiskMark,         // A disk with fewer syncs than the root has heard of is an old copy.
-  kEraseOnlyOwnFleets,    // A disk is erased only if its own fleet was outlived.
+  kCheckDiskMark,         // A disk with fewer syncs than the masters know of is an old copy.
+  kMarkOnShards,          // Any shard commits those marks, so none is lost with the root,
+  kAwaitEveryMark,        // and an heir gives nothing up before it has heard each shard's,
+  kKeepUnconfirmed,       // however often it restarts meanwhile.
+  kEraseOnlyOwnFleets,    // A disk is erased only if its own fleet was outlived,
+  kEraseOnlyNamedFleets,  // or if an order has named that fleet.
+  kAwaitWitness,          // A write that the witness record lacks is not acknowledged.
   kSyncOnlyInPlace,       // A sync fails if the next run would not find the files.
   kWriteOutBeforeGoing,   // An owner leaves its values to its disk only when they are all there,
   kMovePinsAtShutdown,    // and its pins only if no other machine takes them.

@@ -15,11 +15,13 @@ from changing_fleet import KEYS, ChangingFleet
 from disk_shim import DiskShim, take_back_unsynced
 from roll_calls import assert_none_elects, awaited
 
-from harness import PATIENCE, Node, metric, wait_until
+import poolkv
+from harness import PATIENCE, Node, metric, put_eventually, read, wait_until
 from hosts import Hosts
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, put_on_disks, start_with_disks
 from volumes import private_mounts
+
+CALLS = ["put", "pin", "delete", "clear"]
 
 
 def crash(owners: list[Node]) -> None:
@@ -72,15 +74,25 @@ def fleet(memory: Path, hosts: Hosts) -> ChangingFleet:
     return fleet
 
 
-@pytest.mark.hogs_cores  # No call waits for a writer that is starved.
-@pytest.mark.parametrize("call", ["put", "delete", "clear"])
+def write(store: poolkv.Client, call: str, timeout: float) -> None:
+    """One of CALLS, each of which waits for the record."""
+    if call == "put":
+        store.put(KEYS[0], b"new", timeout=timeout)
+    elif call == "pin":
+        store.put("pinned", b"new", if_absent=True, pin=True, timeout=timeout)
+    elif call == "delete":
+        store.delete(KEYS[0], timeout=timeout)
+    else:
+        store.clear(timeout=timeout)
+
+
+@pytest.mark.parametrize("call", CALLS)
 def test_a_power_cut_takes_no_acknowledged_write_from_the_record(
     fleet: ChangingFleet, memory: Path, call: str
 ) -> None:
     fleet.put("old")
     fleet.back_up("a")
-    arguments = {"put": (KEYS[0], b"new"), "delete": (KEYS[0],), "clear": ()}[call]
-    getattr(fleet.writer, call)(*arguments, timeout=PATIENCE)
+    write(fleet.writer, call, PATIENCE)
     crash(fleet.owners)
     take_back_unsynced(memory)
     fleet.restore("a")
@@ -133,7 +145,30 @@ def test_owners_serve_while_their_state_folders_hang(fleet: ChangingFleet, memor
     with hung_witness_files(memory):
         boot(fleet.owners)
         wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they are ready", 40)
-        fleet.put("saved")
+        values = [b"saved"] * len(KEYS)
+        wait_until(
+            lambda: not any(fleet.writer.put_many(KEYS, values, if_absent=True, timeout=5)),
+            "every key is saved",
+        )
+        assert fleet.gets() == {"saved": len(KEYS)}
+
+
+def test_overwrites_go_on_while_the_volume_of_the_disk_and_the_record_hangs(
+    start_cluster: Start,
+) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB")
+    shim = DiskShim(fleet.dir / "fault")
+    crash(fleet.owners)
+    shim.set("hung")
+    assert any(fleet.dir.glob("*.witness?"))
+    with hung_witness_files(fleet.dir):
+        for owner in fleet.owners:
+            owner.restart(shim.command(owner.argv))
+        with fleet.owners[0].connect() as store:
+            for value in (b"old", b"new"):
+                put_eventually(store, "key", value, pin=True)
+            assert read(store, "key") == b"new"
+    shim.set(None)
 
 
 def test_a_record_that_is_read_late_still_objects(fleet: ChangingFleet, memory: Path) -> None:
@@ -191,23 +226,29 @@ def test_a_file_beside_the_socket_makes_one_start_fresh(start_cluster: Start) ->
         assert contents(owner, [key]) == {key: left}
 
 
-@known_bug(18)
-def test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records(hosts: Hosts) -> None:
-    """Nothing can tell it from a master that lost its power just after the backup."""
+def test_a_backup_whose_owners_remember_nothing_serves_until_a_witness_is_heard(
+    hosts: Hosts,
+) -> None:
+    """A limit in docs/guarantees.md. It looks just like a power cut right after the backup."""
     fleet = ChangingFleet(hosts, "a", 2)
     fleet.back_up("a")
     later = fleet.hand_over_to_later_owners("saved")
+    witness = fleet.reader
     with later[0].paused(), later[1].paused():
         fleet.restore("a")
         fleet.start("a")
         boot_and_connect(fleet)  # With --fresh.
-        with promise():
-            fleet.assert_no_wrong_answer("saved")
+        fleet.assert_is_empty()
+
+    fleet.reader = witness
+    wait_until(lambda: "o2, o3" in fleet.problems(), "the status names the witnesses")
+    fleet.assert_no_wrong_answer("saved")
 
 
-@known_bug(18)
-def test_a_power_cut_takes_no_save_from_the_record(fleet: ChangingFleet, memory: Path) -> None:
-    """The power fails as a save returns. Some saves meet the sync that comes each second."""
+def test_a_save_that_a_power_cut_takes_from_the_record_is_not_found_on_a_backup(
+    fleet: ChangingFleet, memory: Path
+) -> None:
+    """A limit in docs/guarantees.md. Some saves meet the sync that comes each second."""
 
     def synced() -> dict[Path, bytes]:
         return {file: file.read_bytes() for file in memory.glob("*.synced")}
@@ -226,7 +267,6 @@ def test_a_power_cut_takes_no_save_from_the_record(fleet: ChangingFleet, memory:
     take_back_unsynced(memory)
     fleet.restore("a")
 
-    boot(fleet.owners)
     fleet.start("a")
-    with promise():
-        assert_none_elects(fleet.nodes["a"])
+    boot_and_connect(fleet)
+    assert read(fleet.reader, f"saved/{attempt}") is None
