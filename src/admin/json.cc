@@ -21,6 +21,10 @@ Json describe(const protocol::CredentialsStatus& credentials) {
           {"bad_files", credentials.has_bad_files}};
 }
 
+Json describe(protocol::FleetId fleet) {
+  return fleet != protocol::FleetId{} ? Json(name_of(fleet)) : Json();
+}
+
 Json describe(const MasterSummary& master) {
   return {{"name", master.info.name},
           {"state", name_of(master.state)},
@@ -76,6 +80,7 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"reclaimed_copies", *report.reclaimed_copies},
           {"unreclaimed_copies", *report.unreclaimed_copies},
           {"awaits_order", *report.awaits_order},
+          {"foreign_disk", describe(*report.foreign_disk)},
           {"puts", report.puts},
           {"saved_puts", report.saved_puts},
           {"refused_puts", report.refused_puts},
@@ -171,26 +176,25 @@ std::string_view name_of(protocol::EventKind kind) {
 
 std::string to_json(const FleetStatus& status) {
   const std::vector<std::string> problems = status.problems();
-  const Json json = {
-      {"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
-      {"fleet", status.fleet != protocol::FleetId{} ? Json(name_of(status.fleet)) : Json()},
-      {"healthy", problems.empty()},
-      {"problems", problems},
-      {"warnings", status.warnings()},
-      {"values", status.values},
-      {"under_replicated", status.under_replicated},
-      {"in_one_zone", status.in_one_zone},
-      {"lacking_second_crc", status.lacking_second_crc},
-      {"replicas", status.settings.replicas},
-      {"shards", status.settings.shards},
-      {"leaderless_shards", status.leaderless_shards},
-      {"spare_masters", status.spare_masters},
-      {"lost_groups", status.lost_groups},
-      {"roll_call", roll_calls_of(status)},
-      {"latest_events", describe(status.latest_events)},
-      {"namespaces", describe(status.namespaces)},
-      {"masters", masters_of(status)},
-      {"owners", owners_of(status)}};
+  const Json json = {{"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
+                     {"fleet", describe(status.fleet)},
+                     {"healthy", problems.empty()},
+                     {"problems", problems},
+                     {"warnings", status.warnings()},
+                     {"values", status.values},
+                     {"under_replicated", status.under_replicated},
+                     {"in_one_zone", status.in_one_zone},
+                     {"lacking_second_crc", status.lacking_second_crc},
+                     {"replicas", status.settings.replicas},
+                     {"shards", status.settings.shards},
+                     {"leaderless_shards", status.leaderless_shards},
+                     {"spare_masters", status.spare_masters},
+                     {"lost_groups", status.lost_groups},
+                     {"roll_call", roll_calls_of(status)},
+                     {"latest_events", describe(status.latest_events)},
+                     {"namespaces", describe(status.namespaces)},
+                     {"masters", masters_of(status)},
+                     {"owners", owners_of(status)}};
   return text_of(json, 2);
 }
 

@@ -123,6 +123,21 @@ void check_renewals(const FleetStatus& status, Warnings& found) {
   }
 }
 
+void check_foreign_disks(const FleetStatus& status, Warnings& found) {
+  std::map<protocol::FleetId, std::vector<std::string>> names;
+  for (const protocol::OwnerStatus& owner : status.owners) {
+    if (is_present(owner) && *owner.report.foreign_disk != protocol::FleetId{}) {
+      names[*owner.report.foreign_disk].push_back(owner.member.identity.name);
+    }
+  }
+  for (const auto& [fleet, owners] : names) {
+    found.push_back(
+        fmt::format("owners with disks of another fleet (if that is gone for good, run `poolkv "
+                    "erase-disks {}`): {}",
+                    name_of(fleet), some_of(owners)));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> FleetStatus::warnings() const {
@@ -130,6 +145,7 @@ std::vector<std::string> FleetStatus::warnings() const {
   check_renewals(*this, found);
   check_backlogs(*this, found);
   check_owners_disks(*this, found);
+  check_foreign_disks(*this, found);
   if (settings.replicas > 1) {
     check_owners_zones(*this, found);
   }

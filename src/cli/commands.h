@@ -43,6 +43,7 @@ int namespaces(Flags& flags, const Arguments& arguments);
 // recovery_commands.cc
 int recover(Flags& flags, const Arguments& arguments);
 int reclaim_disks(Flags& flags, const Arguments& arguments);
+int erase_disks(Flags& flags, const Arguments& arguments);
 
 // upgrade_commands.cc
 int upgrade(Flags& flags, const Arguments& arguments);
@@ -55,6 +56,8 @@ inline void remark(std::string_view text) {
 inline int exit_status(const Result<>& result) {
   return result ? 0 : complain(result.error());
 }
+
+Result<protocol::FleetId> parse_fleet_id(std::string_view flag, const std::string& text);
 
 class FleetIdFlag {
  public:

@@ -33,6 +33,7 @@ constexpr Command kCommands[] = {
     {"remove-master", "Move a master's replicas away, and forget it", remove_master},
     {"recover", "Let a restarted master go on without nodes that are gone for good", recover},
     {"reclaim-disks", "Let owners take back their disks' values after a power cut", reclaim_disks},
+    {"erase-disks", "Let owners empty and use the disks of a former fleet", erase_disks},
     {"credentials", "Make a new fleet's TLS credentials", credentials},
 };
 

@@ -45,6 +45,16 @@ Result<> order_to_reclaim(const admin::Access& access, Duration patience) {
   return given;
 }
 
+Result<> order_to_erase(const admin::Access& access, protocol::FleetId fleet, Duration patience) {
+  Result<> given = admin::give_order(
+      access, {.action = protocol::Action::kEraseDisks, .former_fleet = fleet}, patience);
+  if (given) {
+    fmt::print("Owners now empty and use their disks of fleet {}, also those that start later.\n",
+               admin::name_of(fleet));
+  }
+  return given;
+}
+
 }  // namespace
 
 int recover(Flags& flags, const Arguments& arguments) {
@@ -67,6 +77,17 @@ int reclaim_disks(Flags& flags, const Arguments& arguments) {
   flags.add("--timeout", patience, "how long to wait for the masters");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
     return order_to_reclaim(access, patience);
+  });
+}
+
+int erase_disks(Flags& flags, const Arguments& arguments) {
+  std::string former;
+  flags.add("FLEET", former, "the former fleet's id, which `poolkv status` prints").required();
+  Duration patience = 10s;
+  flags.add("--timeout", patience, "how long to wait for the masters");
+  return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
+    const Result<protocol::FleetId> fleet = parse_fleet_id("FLEET", former);
+    return fleet ? order_to_erase(access, *fleet, patience) : fleet.error();
   });
 }
 

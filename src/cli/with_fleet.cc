@@ -32,15 +32,20 @@ FleetIdFlag::FleetIdFlag(Flags& flags) {
       .never_empty();
 }
 
-Result<protocol::FleetId> FleetIdFlag::id() const {
+Result<protocol::FleetId> parse_fleet_id(std::string_view flag, const std::string& text) {
   uint64_t number = 0;
-  std::from_chars(text_.data(), text_.data() + text_.size(), number, 16);
+  std::from_chars(text.data(), text.data() + text.size(), number, 16);
   const protocol::FleetId fleet{number};
-  if (!text_.empty() && (number == 0 || admin::name_of(fleet) != text_)) {
-    return Error{ErrorCode::kInvalidArgument,
-                 "--fleet must be the 16 hexadecimal digits that `poolkv status` prints"};
+  if (number == 0 || admin::name_of(fleet) != text) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        std::string(flag) + " must be the 16 hexadecimal digits that `poolkv status` prints"};
   }
   return fleet;
+}
+
+Result<protocol::FleetId> FleetIdFlag::id() const {
+  return text_.empty() ? protocol::FleetId{} : parse_fleet_id("--fleet", text_);
 }
 
 FleetFlags::FleetFlags(Flags& flags) : fleet_(flags) {

@@ -35,6 +35,7 @@ enum class Action : uint8_t {
   kRemoveNamespace,  // Clears it, and frees its id.
   kSetQuotas,
   kReclaimDisks,  // The masters are not on backups, so the present heirs may trust their disks.
+  kEraseDisks,    // A former fleet is gone for good, so owners may empty its disks and use them.
 };
 
 constexpr auto later_values(Action /*any*/) {
@@ -42,7 +43,8 @@ constexpr auto later_values(Action /*any*/) {
                                             {Action::kClearNamespace, Format::k11},
                                             {Action::kRemoveNamespace, Format::k11},
                                             {Action::kSetQuotas, Format::k11},
-                                            {Action::kReclaimDisks, Format::k11}});
+                                            {Action::kReclaimDisks, Format::k11},
+                                            {Action::kEraseDisks, Format::k13}});
 }
 
 // To the root's leader. Answered with an OrderResult once it is committed.
@@ -55,11 +57,14 @@ struct Order {
   // The root's version before the first copy was sent. An order that was given up may arrive after
   // its repetition, so none takes effect once a later one for its name has been decided.
   HintSince<Format::k12, LogIndex> given_at;
-  HintSince<Format::k12, Time> status_told_at;  // Of the receiver's latest: see kFinishHoldsFor.
-  HintSince<Format::k13, bool> is_forced;       // A removal may end last copies.
+  HintSince<Format::k12, Time> status_told_at;   // Of the receiver's latest: see kFinishHoldsFor.
+  HintSince<Format::k13, bool> is_forced;        // A removal may end last copies.
+  HintSince<Format::k13, FleetId> former_fleet;  // Whose disks are to be erased.
 };
 
 inline constexpr std::string_view kOrderOvertaken = "a later order has overtaken this one";
+
+inline constexpr const char* kErasingNeedsUpgrade = "erasing disks needs `poolkv upgrade finish`";
 
 struct OrderResult {
   uint64_t nonce = 0;

@@ -166,6 +166,7 @@ struct OwnerReport {
   HintSince<Format::k11, bool> awaits_order;            // To reclaim its disk.
   HintSince<Format::k11, DiskReport> disk;
   HintSince<Format::k13, CredentialsStatus> credentials;
+  HintSince<Format::k13, FleetId> foreign_disk;  // The other fleet whose disk it leaves unused.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
@@ -205,6 +206,7 @@ struct FleetUpdate {
   Since<Format::k11, Format> format;                      // The fleet's.
   Since<Format::k11, std::vector<Namespace>> namespaces;  // Those that have changed, too.
   HintSince<Format::k11, QuotaPlan> quotas;
+  HintSince<Format::k13, std::vector<FleetId>> erased_fleets;  // All, if the version is news.
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that

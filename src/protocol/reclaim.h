@@ -31,6 +31,21 @@ struct DiskMark {
   friend auto operator<=>(const DiskMark&, const DiskMark&) = default;
 };
 
+// To any one shard, which commits the mark of the sender's disk and answers with MarkNoted.
+struct NoteMark {
+  static constexpr Format kSince = Format::k13;
+
+  DiskMark mark;
+};
+
+// The furthest mark that the shard has committed of the receiver's disk, by any run. Each epoch of
+// an heir begins with one.
+struct MarkNoted {
+  static constexpr Format kSince = Format::k13;
+
+  DiskMark mark;
+};
+
 // Stands for an owner's name, and so for all its runs.
 enum class NameDigest : uint64_t {};
 

@@ -4,20 +4,16 @@ import shutil
 
 import pytest
 
-from harness import metric, output_of, wait_until
-from known_bugs import known_bug, promise
-from reboots import Start, boot, cut_power, put_on_disks, start_with_disks
+from harness import Cluster, Node, complaint, metric, output_of, wait_until
+from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 
 
-@pytest.mark.parametrize("rebooted", [False, pytest.param(True, marks=known_bug(724))])
-def test_running_owners_use_their_disks_in_a_new_fleet(
-    start_cluster: Start, rebooted: bool
-) -> None:
-    fleet = start_with_disks(start_cluster, "64MiB")
+def format_anew(fleet: Cluster, after_a_power_cut: bool) -> str:
+    """Gives the id that the fleet had."""
+    former = fleet.status()["fleet"]
     (master,) = fleet.masters
-    put_on_disks(fleet, [("key", b"value")])
     master.crash()
-    if rebooted:
+    if after_a_power_cut:
         cut_power(fleet, fleet.owners)
         boot(fleet.owners)
         wait_until(lambda: all("opened a disk" in each.log() for each in fleet.owners), "they run")
@@ -26,7 +22,74 @@ def test_running_owners_use_their_disks_in_a_new_fleet(
     boot([master])
     for owner in fleet.owners:
         fleet.tool("wait", owner.name)
+    return former
 
-    working = 'disk_state{state="working"}'
-    with promise():
-        wait_until(lambda: all(metric(each, working) for each in fleet.owners), "disks work", 15)
+
+def await_advice(fleet: Cluster, former: str, owners: str) -> None:
+    advice = f"run `poolkv erase-disks {former}`): {owners}"
+    wait_until(
+        lambda: any(line.endswith(advice) for line in fleet.status()["warnings"]),
+        "the status asks for the order",
+    )
+
+
+def works(owner: Node) -> bool:
+    return bool(metric(owner, 'disk_state{state="working"}'))
+
+
+def files_of(owner: Node) -> dict[str, bytes]:
+    return {file.name: file.read_bytes() for file in owner.disk.iterdir()}
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_running_owners_use_their_disks_in_a_new_fleet(
+    start_cluster: Start, rebooted: bool
+) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    put_on_disks(fleet, [("key", b"value")])
+    former = format_anew(fleet, rebooted)
+    if rebooted:
+        await_advice(fleet, former, "o0, o1")
+        fleet.tool("erase-disks", former)
+    wait_until(lambda: all(map(works, fleet.owners)), "disks work", 15)
+    wait_until(lambda: not fleet.status()["warnings"], "the status is content")
+
+    put_on_disks(fleet, [("later", b"saved")])
+    shut_down(fleet.owners)
+    boot(fleet.owners)
+    fleet.tool("wait")
+    assert contents(fleet.owners[1], ["key", "later"]) == {"key": None, "later": b"saved"}
+
+
+def test_the_order_erases_only_the_disks_of_the_fleet_that_it_names(start_cluster: Start) -> None:
+    fleet, other = (start_with_disks(start_cluster, "16MiB", owners=3) for _ in range(2))
+    late, stranger, fresh = fleet.owners
+    others_id = other.status()["fleet"]
+    former = format_anew(fleet, after_a_power_cut=True)
+    for owner in (*fleet.owners, other.owners[1]):
+        owner.crash()
+    shutil.rmtree(fresh.disk)
+    shutil.rmtree(stranger.disk)
+    shutil.move(other.owners[1].disk, stranger.disk)
+    before = files_of(stranger)
+    boot([stranger, fresh])
+    wait_until(lambda: stranger.is_ready() and fresh.is_ready() and works(fresh), "they run")
+    with fresh.connect() as store:
+        store.put("current", b"saved", pin=True)
+    wait_until(lambda: metric(fresh, "disk_copies") == 1, "it is written")
+    await_advice(fleet, others_id, "o1")
+
+    for wrong, why in (
+        (fleet.status()["fleet"], "this fleet's own id"),
+        ("0123456789abcdef", "no owner has come from"),
+        (former[:8], "16 hexadecimal digits"),
+    ):
+        assert why in complaint("poolkv", "erase-disks", wrong, "--dir", fleet.dir)
+    for _ in range(2):
+        fleet.tool("erase-disks", former)
+
+    boot([late])
+    wait_until(lambda: late.is_ready() and works(late), "an owner that starts later obeys too")
+    await_advice(fleet, others_id, "o1")
+    assert files_of(stranger) == before
+    assert metric(fresh, "disk_copies") == 1

@@ -84,6 +84,7 @@ class DiskRestarts : public testing::Test {
     const protocol::ToMaster order = protocol::Order{action, name};
     ASSERT_TRUE(rig_.frontend().on_batch(kOperator, encode(order, kNewestFormat), rig_.now()));
     rig_.pass(500ms);
+    rig_.frontend().on_link_down(kOperator);
   }
 
   void write_nothing_more() {
@@ -276,6 +277,7 @@ TEST_F(DiskRestarts, CopiesThatLackNoWriteAreAsGoodAsTheDisks) {
 
 TEST_F(DiskRestarts, TheMarksOfDisksAreNoNewsToAnyOwner) {
   put_more(1);
+  rig_.pass(2s);  // The root gets each run's first mark.
   const auto seen = [&] {
     return std::pair(rig_.master().status(rig_.now()).version,
                      rig_.owner(0).links().observed_commits().at(raw(kRootGroup)).term_span.last);
@@ -284,8 +286,137 @@ TEST_F(DiskRestarts, TheMarksOfDisksAreNoNewsToAnyOwner) {
   const protocol::DiskMark mark = *status(0).member.pool->disk_mark;
   put_more(1);
   rig_.pass(1s);
-  EXPECT_GT(*status(0).member.pool->disk_mark, mark);
+  EXPECT_EQ(*status(0).member.pool->disk_mark, mark) << "a shard has taken it";
+
+  rig_.drive(0).set_holding_syncs(true);
+  put_more(1);
+  rig_.set_full(true);
+  rig_.drive(0).set_holding_syncs(false);
+  rig_.pass(2s);
+  rig_.set_full(false);
+  rig_.pass(1s);
+  EXPECT_GT(*status(0).member.pool->disk_mark, mark) << "no shard took it in time";
   EXPECT_EQ(seen(), before);
+}
+
+// Both owners have written values since `old_` was copied, and only the shards have heard of that.
+class MarksOnShards : public DiskRestarts {
+ protected:
+  MarksOnShards() {
+    put_more(4);
+    rig_.pass(1s);
+    old_ = {rig_.drive(0), rig_.drive(1)};
+    rig_.set_heartbeats_lost(true);
+  }
+
+  void crash() {
+    rig_.pass(2s);
+    own_ = {rig_.drive(0), rig_.drive(1)};
+    rig_.end(0);
+    rig_.end(1);
+    rig_.set_heartbeats_lost(false);
+  }
+
+  // Until `boot_on(own_)`, that one gives the heirs no lease.
+  void crash_with_marks_on(GroupId shard, GroupId other) {
+    rig_.drive(0).set_holding_syncs(true);
+    rig_.drive(1).set_holding_syncs(true);
+    put_more(4);
+    rig_.set_stalled(other);
+    rig_.drive(0).set_holding_syncs(false);
+    rig_.drive(1).set_holding_syncs(false);
+    crash();
+    rig_.set_stalled(shard);
+  }
+
+  void expect_all_from_own_disks() {
+    boot_on(own_);
+    ASSERT_TRUE(finishes(0) && finishes(1));
+    EXPECT_EQ(count_readable(), 8);
+  }
+
+  std::array<MemoryDrive, 2> old_{MemoryDrive(0), MemoryDrive(0)};
+  std::array<MemoryDrive, 2> own_ = old_;
+};
+
+TEST_F(MarksOnShards, ShowOldCopiesThoughTheRootWasOutOfReach) {
+  put_more(4);
+  crash();
+  boot_on(old_);
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  EXPECT_TRUE(report().disk->lacks_kept_disk());
+  expect_all_from_own_disks();
+}
+
+TEST_F(MarksOnShards, AreAwaitedFromEachThroughEveryRestart) {
+  crash_with_marks_on(GroupId{2}, GroupId{1});
+  rig_.drive(0) = old_[0];
+  rig_.drive(1) = old_[1];
+  for (int boots = 0; boots < 3; ++boots) {
+    boot_on({rig_.drive(0), rig_.drive(1)});
+    EXPECT_FALSE(finishes(0) || finishes(1));
+  }
+  rig_.set_stalled(std::nullopt);
+  EXPECT_FALSE(finishes(0) || finishes(1));
+  expect_all_from_own_disks();
+}
+
+TEST_F(MarksOnShards, LeaveTheRightDisksInUseWhileOneIsUnheard) {
+  crash_with_marks_on(GroupId{2}, GroupId{1});
+  boot_on(own_);
+  rig_.pass(2s);
+  boot_on({rig_.drive(0), rig_.drive(1)});
+  rig_.pass(2s);
+  EXPECT_EQ(report().disk->state, protocol::DiskState::kWorking);
+  EXPECT_FALSE(report().disk->lacks_kept_disk());
+
+  rig_.set_stalled(std::nullopt);
+  ASSERT_TRUE(finishes(0) && finishes(1));
+  EXPECT_FALSE(report().disk->lacks_kept_disk());
+  EXPECT_EQ(count_readable(), 8);
+  rig_.pass(1s);
+  EXPECT_TRUE(rig_.drive(0).label().unconfirmed->empty());
+}
+
+// The owners have started on the disks of two other fleets.
+class ForeignDisks : public DiskRestarts {
+ protected:
+  static constexpr protocol::FleetId kFormer{41};
+  static constexpr protocol::FleetId kOther{42};
+
+  ForeignDisks() {
+    put_more(4);
+    for (const auto& [host, fleet] : {std::pair(0, kFormer), std::pair(1, kOther)}) {
+      order(protocol::Action::kRemoveOwner, status(host).member.identity.name);
+      rig_.drive(host).label().fleet = fleet;
+      rig_.drive(host).set_hanging(true);  // So that it joins this fleet all the same.
+      rig_.restart(host);
+      rig_.drive(host).set_hanging(false);
+      rig_.pass(1s);
+    }
+  }
+
+  void erase_disks_of(protocol::FleetId fleet) {
+    rig_.give({.action = protocol::Action::kEraseDisks, .former_fleet = fleet});
+    rig_.pass(1s);
+  }
+};
+
+TEST_F(ForeignDisks, AreErasedOnlyIfTheOrderNamesTheirFleet) {
+  ASSERT_EQ(*report(0).foreign_disk, kFormer);
+  const size_t rows = rig_.drive(1).rows().size();
+  ASSERT_TRUE(rig_.call(0, protocol::Erase{{}, rig_.now() + 5s, {key(1)}}));
+  ASSERT_NE(rig_.drive(0).row_of(key(1)), nullptr);
+  erase_disks_of(kFormer);
+  EXPECT_EQ(*report(0).foreign_disk, protocol::FleetId{});
+  EXPECT_EQ(report(0).disk->state, protocol::DiskState::kWorking);
+  EXPECT_EQ(rig_.drive(0).row_of(key(1)), nullptr);
+  put_more(1);
+  EXPECT_NE(rig_.drive(0).row_of(key(last_)), nullptr);
+
+  EXPECT_EQ(*report(1).foreign_disk, kOther);
+  EXPECT_EQ(rig_.drive(1).label().fleet, kOther);
+  EXPECT_EQ(rig_.drive(1).rows().size(), rows);
 }
 
 TEST_F(DiskRestarts, RepairFillsAStandInWhileTheOldDiskIsAwaited) {

@@ -30,6 +30,17 @@ owner::CopyTable table_in(Bytes& memory) {
   return kept ? *kept : owner::CopyTable::create(memory, Rig::kPoolBytes, ++last_id);
 }
 
+Bytes without_heartbeats(ByteSpan batch) {
+  Bytes rest;
+  POOLKV_CHECK(
+      decode_each<protocol::ToMaster>(batch, kNewestFormat, [&](const protocol::ToMaster& message) {
+        if (!std::holds_alternative<protocol::Heartbeat>(message)) {
+          encode(message, kNewestFormat, rest);
+        }
+      }));
+  return rest;
+}
+
 }  // namespace
 
 // An owner, and environment that check whatever the real ones would use as an offset.
@@ -62,7 +73,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
 
   void send_to_master(LinkId /*link*/, ByteSpan batch) override {
-    later([this, bytes = Bytes(batch.begin(), batch.end())] {
+    later([this, bytes = rig.loses_heartbeats_ ? without_heartbeats(batch)
+                                               : Bytes(batch.begin(), batch.end())] {
       POOLKV_CHECK(rig.frontend().on_batch(link, bytes, rig.now_));
     });
   }
@@ -537,7 +549,7 @@ void Rig::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
 }
 
 bool Rig::propose(GroupId group, ByteSpan entry) {
-  if (is_full_) {
+  if (is_full_ || group == stalled_) {
     return false;
   }
   under_way_.emplace_back([this, group, bytes = Bytes(entry.begin(), entry.end())] {

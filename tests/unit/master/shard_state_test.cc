@@ -219,5 +219,26 @@ TEST_F(ShardStateTest, ASnapshotKeepsRecordsTombstonesFencesAndDecisions) {
   EXPECT_EQ(record().value.id.sequence, 2);
 }
 
+TEST_F(ShardStateTest, AMarkOutlastsASnapshotAndPassesOnlyToAnHeir) {
+  constexpr Incarnation kHeir{4};
+  constexpr protocol::DiskMark kMark{kA, 7};
+  apply(protocol::NoteMark{kMark});
+  apply(protocol::NoteMark{{kA, 6}});
+  apply(protocol::NoteMark{{kB, 1}});
+  Roster roster{successor(index_), kHeir, {{kHeir, {}, 1}}, Format::k13};
+  roster.awaited->push_back({kA, kHeir});
+  apply(roster);
+  apply(protocol::NoteMark{{kB, 2}});
+
+  ShardSnapshot snapshot(state_);
+  state_ = {};
+  ShardRestoration restoration([&](ShardState& state) { state_ = std::move(state); });
+  for (Bytes chunk; snapshot.next(chunk);) {
+    ASSERT_TRUE(restoration.add(chunk));
+  }
+  ASSERT_TRUE(restoration.finish());
+  EXPECT_EQ(state_.marks().all(), (MarkTable::Marks{{kHeir, kMark}}));
+}
+
 }  // namespace
 }  // namespace poolkv::master

@@ -16,7 +16,8 @@ bool is_plain_address(const std::string& address) {
 
 std::string fault_of(const protocol::Order& order) {
   if (order.action == protocol::Action::kFinishUpgrade ||
-      order.action == protocol::Action::kReclaimDisks) {
+      order.action == protocol::Action::kReclaimDisks ||
+      order.action == protocol::Action::kEraseDisks) {
     return order.name.empty() && order.address.empty() ? "" : "this order names nobody";
   }
   if (order.action > protocol::Action::kSetQuotas) {

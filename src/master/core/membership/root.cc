@@ -166,6 +166,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     const auto is_news = [&](const auto& one) { return one.changed_at > heartbeat.known_version; };
     std::ranges::copy_if(facts.members, std::back_inserter(update.changed), is_news);
     std::ranges::copy_if(*facts.namespaces, std::back_inserter(*update.namespaces), is_news);
+    update.erased_fleets = *facts.erased_fleets;
   }
   context_.outbox.send(link, update);
 }
@@ -241,6 +242,10 @@ void Root::on_order(LinkId link, const protocol::Order& order, Time now) {
     fault = context_.outbox.address(link).format < kNewestFormat
                 ? "this tool is older than the masters; finish the upgrade with their release's"
                 : obstacles_to(kNewestFormat, context_.format_status());
+  }
+  if (order.action == protocol::Action::kEraseDisks && leader_ &&
+      leader_->proposals.format() < Format::k13) {
+    fault = protocol::kErasingNeedsUpgrade;
   }
   if (!fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});

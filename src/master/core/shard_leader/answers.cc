@@ -11,6 +11,9 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.fenced) {
     revocations_.on_fence(now);
   }
+  if (effect.marked != Incarnation{}) {
+    tell_mark(effect.marked);
+  }
   if (!effect.begun.empty()) {
     revoke_generations(effect.begun, index, now);
   }
@@ -192,8 +195,7 @@ void ShardLeader::tell_decision(const Question& question) {
     }
   }
   if (decided != nullptr) {
-    leases_.send_soon(question.asker, protocol::Decided{decided->id, decided->outcome, term_span_,
-                                                        decided->is_new_key});
+    leases_.send_soon(question.asker, protocol::Decided{decided->id, decided->outcome, term_span_});
   } else if (const WriteId value = std::get<WriteId>(question.about);
              record == nullptr || record->value.id != value) {
     // If a clear has ended it meanwhile, no Revoke has named it.

@@ -55,7 +55,7 @@ struct CompleteChecksum {
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
                  Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit, Sweep,
-                 Salt, protocol::RowReport, CompleteChecksum>;
+                 Salt, protocol::RowReport, CompleteChecksum, protocol::NoteMark>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -72,6 +72,7 @@ struct Effect {
   std::optional<protocol::EventKind> event;
   bool is_checksum_completed = false;
   bool fenced = false;
+  Incarnation marked{};                              // The owner whose disk's mark this was.
   std::vector<protocol::NamespaceGeneration> begun;  // By clears.
   std::vector<Digest> swept;
   std::vector<std::pair<Incarnation, protocol::Released>> released;  // Former holders.

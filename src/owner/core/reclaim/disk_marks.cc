@@ -1,0 +1,103 @@
+#include "owner/core/reclaim/disk_marks.h"
+
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+using protocol::DiskMark;
+
+namespace {
+
+constexpr Duration kTurnOfAShard = protocol::kRenewalInterval;
+constexpr Duration kTurnOfAllShards = 3 * kTurnOfAShard;
+// A run that is left out counts as one that wrote another disk, which only prolongs a wait.
+constexpr size_t kMostUnconfirmedRuns = 256;
+
+}  // namespace
+
+void DiskMarks::on_noted(GroupId shard, DiskMark mark) {
+  heard_.insert(shard);
+  if (mark.writer == state_.self) {
+    noted_ = std::max(noted_, mark);
+  } else {
+    committed_[mark.writer] = std::max(committed_[mark.writer], mark.syncs);
+  }
+}
+
+void DiskMarks::on_found(const DiskLabel& label, uint64_t syncs, DiskMark of_root) {
+  found_ = *label.unconfirmed;
+  if (found_.size() >= kMostUnconfirmedRuns) {
+    found_.erase(found_.begin() + 1);
+  }
+  found_.push_back({label.writer, syncs});
+  committed_[of_root.writer] = std::max(committed_[of_root.writer], of_root.syncs);
+}
+
+// The marks of the runs before the first were judged by the time that it signed a plain label.
+bool DiskMarks::shows_old_copy() const {
+  const auto is_beyond_found = [&](const auto& committed) {
+    const auto& [writer, syncs] = committed;
+    const auto run = std::ranges::find(found_, writer, &DiskMark::writer);
+    return run != found_.end() ? run->syncs < syncs : writer > found_.front().writer;
+  };
+  return std::ranges::any_of(committed_, is_beyond_found) && enforced(Safeguard::kCheckDiskMark) &&
+         enforced(Safeguard::kCheckDiskWriter);
+}
+
+bool DiskMarks::has_heard_every_group() const {
+  return state_.format < protocol::NoteMark::kSince || heard_.size() == state_.settings.shards ||
+         !enforced(Safeguard::kAwaitEveryMark);
+}
+
+std::vector<DiskMark> DiskMarks::for_label() const {
+  return enforced(Safeguard::kKeepUnconfirmed) ? found_ : std::vector<DiskMark>{};
+}
+
+void DiskMarks::on_reached(uint64_t syncs) {
+  if (noted_ >= latest_) {
+    unnoted_since_ = state_.now;
+    next_offer_ = {};
+  }
+  latest_ = {state_.self, syncs};
+  if (first_ == DiskMark{}) {
+    first_ = latest_;
+  }
+}
+
+// An owner's first choice goes by its number, which spreads a fleet over the shards.
+void DiskMarks::poll() {
+  if (noted_ >= latest_ || state_.now < next_offer_) {
+    return;
+  }
+  turn_ += next_offer_ != Time{} ? 1 : 0;
+  next_offer_ = state_.now + kTurnOfAShard;
+  if (const std::optional<GroupId> shard = first_taker(raw(state_.self) + turn_)) {
+    links_.send_soon(*shard, protocol::NoteMark{latest_});
+  }
+}
+
+// The root always gets a run's first mark, by which it knows that the owner uses a disk.
+DiskMark DiskMarks::for_root() const {
+  const bool lacks_shard =
+      noted_ < latest_ && (state_.now >= unnoted_since_ + kTurnOfAllShards || !first_taker(0));
+  return lacks_shard ? latest_ : first_;
+}
+
+bool DiskMarks::can_offer_to(GroupId shard) const {
+  return state_.format >= protocol::NoteMark::kSince && links_.is_prompt(shard) &&
+         links_.format_of(links_.leader(shard)) >= protocol::NoteMark::kSince &&
+         enforced(Safeguard::kMarkOnShards);
+}
+
+std::optional<GroupId> DiskMarks::first_taker(size_t turn) const {
+  const size_t shards = state_.settings.shards;
+  for (size_t step = 0; step < shards; ++step) {
+    if (const auto shard = static_cast<GroupId>(1 + (turn + step) % shards); can_offer_to(shard)) {
+      return shard;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace poolkv::owner
