@@ -6,6 +6,8 @@
 
 **The cause.** A write that is made outside a loop copies nothing. The future is cancelled at once, and no code of ours runs before the loop's next turn.
 
-**Open.** Until then this is the same as a call that will be polled. To copy every queued write would mend writes, though not reads. It was not built: it would bring [bug 763](763-queued-saves-copy-everything.md) to every program that polls, and to the engines' saves from the host's memory.
+**In 0.3 it stayed open.** Until then this is the same as a call that will be polled. To copy every queued write would mend writes, though not reads. It was not built: it would bring [bug 763](763-queued-saves-copy-everything.md) to every program that polls, and to the engines' saves from the host's memory.
 
-**The test.** `test_a_write_that_a_thread_has_seen_cancelled_saves_no_later_bytes` is expected to fail.
+**The fix**, in 0.4. [No call that can be awaited borrows](../awaited-calls.md) its caller's memory. A queue that is to be polled says so.
+
+**The test.** `test_a_write_that_a_thread_has_seen_cancelled_saves_no_later_bytes`.

@@ -6,6 +6,8 @@
 
 **The cause.** The guess of [K15](K15-a-call-that-misses-its-cancellation.md) hears of a cancellation by replacing the task's `cancel`, which an earlier reference passes by.
 
-**Open.** By reading, the spare memory that 802's fix took out had hidden this, and 0.2 has it too. That memory stays out, since it broke programs that follow 0.2's manual. No other fix was tried for this case.
+**In 0.3 it stayed open.** By reading, the spare memory that 802's fix took out had hidden this, and 0.2 has it too. That memory stays out, since it broke programs that follow 0.2's manual. No other fix was tried for this case.
 
-**The test.** `test_a_read_leaves_reused_buffers_alone`, whose cases for it are expected to fail.
+**The fix**, in 0.4. [No call that can be awaited borrows](../awaited-calls.md) its caller's memory.
+
+**The test.** `test_a_read_leaves_reused_memory_alone`.

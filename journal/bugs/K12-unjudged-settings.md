@@ -17,6 +17,19 @@ At the end of the start, the modules and classes of the engine and its libraries
 
 **What stays.** No key sees a patch of data: a constant, a table, the tensor that a hook adds, or PyTorch's own table of kernels. Modules keep ranks, ports and caches in just the same way, so to name their data would part all servers. A probe's output would show most such patches, but it need not be the same twice on a GPU; it was not built. Nor was a comparison of each module's data with its source: it could judge only literals, and would take a setting that the engine assigns for a patch. Also unseen are a library's own patch that a launcher switches on, a system library, and a function that is patched after the start, since the search takes too long for each check.
 
+**It is closed as a limit.** Whether two programs compute the same function is undecidable, and a probe sees only its own prompt. These are the largest relative distances between layers' KV, for SmolLM2-135M in bfloat16 on a CPU, in one run:
+
+| Server | Probe of 128 tokens | Longer prompt |
+|---|---|---|
+| Equal, prefilled in chunks of 7 | 0.022 | |
+| Equal, another attention kernel | 0.024 | |
+| Another epsilon in the norms | 0.024 | |
+| Long-context RoPE scaling | 0.029 | 0.23 |
+| A patch that acts after token 256 | 0 | 0.21 |
+| GELU for SiLU | 0.64 | |
+
+No tolerance separates them. So [the manual](../../docs/using/sharing.md#what-the-keys-do-not-cover) states the contract, and no detector will be added. `test_only_a_namespace_parts_an_engine_whose_constant_is_patched` shows what happens.
+
 **The cost.** Requests with different `extra_args` share no page, even in vLLM's own cache. Each worker hashes about 2 GB at its start, which took 8 s of a core, and searches for another second. Two builds of one version no longer share, nor do two versions of Transformers.
 
 **The tests.** test_judged.py, test_code.py, test_digest.py, test_vllm_differences.py, `test_an_argument_that_a_model_may_read_is_in_the_hashes` and `test_a_variable_that_only_a_layer_reads_is_in_the_name`.

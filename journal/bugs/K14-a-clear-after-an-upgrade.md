@@ -10,4 +10,6 @@
 
 **The cost.** One local connection for each call, until that upgrade is finished.
 
+**Since then** the fallback [has gone](960-an-engine-in-the-default-namespace.md), and this test with it.
+
 **The tests.** `test_it_moves_into_its_namespace_once_the_upgrade_is_finished`, which no longer shortens the interval.
