@@ -66,6 +66,7 @@ int recover(Flags& flags, const Arguments& arguments) {
             "masters whose disks are gone for good; make sure that those are off");
   flags.add("--without-owners", order.owners, "owners that are gone for good");
   flags.add("--timeout", patience, "how long to wait for the master's roll call; at least 5s");
+  FleetFlags unused(flags);  // Scripts give them to every command.
   if (const auto status = flags.parse(arguments)) {
     return *status;
   }

@@ -30,7 +30,9 @@ store, buffer = poolkv.connect(sys.argv[1], timeout=60), bytearray(2 << 20)
 if sys.argv[2] == "view":
     got = store.get("key", timeout=60)
 else:
-    got = buffer[: store.get_many_into(["key"], [buffer], timeout=60)[0]]
+    while isinstance(size := store.get_many_into(["key"], [buffer], timeout=60)[0], poolkv.Retry):
+        pass
+    got = buffer[:size]
 sys.stdout.buffer.write(bytes(got))
 """
 

@@ -53,8 +53,8 @@ class OldValues : public testing::Test {
 
 TEST_F(OldValues, AreServedOnlyOnceTheirHoldersAgree) {
   save_before_the_rise();
-  EXPECT_EQ(get(0), Status::kUnsettled);
-  EXPECT_EQ(get(1), Status::kUnsettled);
+  EXPECT_EQ(get(0), Status::kNoSource);
+  EXPECT_EQ(get(1), Status::kNoSource);
   let_holders_read();
   EXPECT_EQ(*shard_.state().records().find(kKey)->value.checksum.ieee, ~5U);
   EXPECT_EQ(get(0), Status::kLocal);
