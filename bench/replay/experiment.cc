@@ -43,7 +43,7 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
       {experiment.threads > 0, "--threads must be at least 1"},
       {store.replicas > 0 && store.replicas <= store.hosts,
        "--replicas must be from 1 to the number of --owners"},
-      {experiment.dir.empty() || store_name == "poolkv",
+      {experiment.dir.empty() || !is_peer(store_name),
        "--dir names a poolkv cluster; for another store give --owners and --pool instead"},
       {store.disk_bytes == 0 || (!is_peer(store_name) && experiment.dir.empty()),
        "--disk is only for a poolkv cluster that the benchmark starts itself"},
@@ -62,7 +62,7 @@ Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const st
     return experiment.seat.attach(experiment.store_options);
   }
   if (!experiment.dir.empty()) {
-    return attach_poolkv(experiment.dir);
+    return (name == "poolkv" ? attach_poolkv : attach_poolkv_with_copies)(experiment.dir);
   }
   StoreOptions options = experiment.store_options;
   options.scratch = scratch.path;

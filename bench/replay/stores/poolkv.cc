@@ -143,4 +143,8 @@ Result<std::unique_ptr<Store>> attach_poolkv(const std::string& dir) {
   return store_of(local::read_cluster(dir), local::Lifetime::kDetached, Reads::kViews);
 }
 
+Result<std::unique_ptr<Store>> attach_poolkv_with_copies(const std::string& dir) {
+  return store_of(local::read_cluster(dir), local::Lifetime::kDetached, Reads::kCopies);
+}
+
 }  // namespace poolkv::bench

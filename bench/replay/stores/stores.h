@@ -11,6 +11,7 @@ Result<std::unique_ptr<Store>> start_poolkv(const StoreOptions& options);
 Result<std::unique_ptr<Store>> start_poolkv_with_copies(const StoreOptions& options);
 // The cluster that `poolkv up --dir` started.
 Result<std::unique_ptr<Store>> attach_poolkv(const std::string& dir);
+Result<std::unique_ptr<Store>> attach_poolkv_with_copies(const std::string& dir);
 
 // These are sharded by their clients: see sharded.h.
 Result<std::unique_ptr<Store>> start_redis(const StoreOptions& options);
