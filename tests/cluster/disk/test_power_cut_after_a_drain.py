@@ -14,7 +14,7 @@ VALUES = {f"old {number}": payload(number, 64 * KIB) for number in range(40)}
 
 @pytest.mark.parametrize(
     ("pin", "drains"),
-    [(False, False), (True, True), pytest.param(False, True, marks=known_bug(841))],
+    [(False, False), (True, True), (False, True)],
 )
 def test_old_values_outlast_a_power_cut_amid_a_drain(
     start_cluster: Start, pin: bool, drains: bool

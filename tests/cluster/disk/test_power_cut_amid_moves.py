@@ -93,7 +93,7 @@ def test_old_pins_outlast_a_move_to_owners_without_disks(
     assert lost_to_a_power_cut(fleet, durable) == []
 
 
-@pytest.mark.parametrize("stopped", [False, pytest.param(True, marks=known_bug(703))])
+@pytest.mark.parametrize("stopped", [False, True])
 def test_old_pins_outlast_a_drain_beside_bad_disks(start_cluster: Start, stopped: bool) -> None:
     fleet, durable = pin_beside_bad_disks(start_cluster, disks_open=False)
     for owner in fleet.owners[:2]:
