@@ -4,7 +4,7 @@ if(POOLKV_SANITIZE STREQUAL "thread")
 endif()
 
 add_executable(poolkv-sim backups.cc clears.cc data_network.cc graceful_stops.cc direct_reads.cc keeper.cc kept_pools.cc main.cc
-                          disk_faults.cc disk_image.cc disk_scenes.cc owner_drive.cc unusable_disks.cc
+                          disk_faults.cc disk_image.cc disk_scenes.cc handovers.cc owner_drive.cc unusable_disks.cc
                           lineage.cc master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
                           quotas.cc simulation.cc stops_without_masters.cc upgrade.cc worker.cc world.cc zones.cc)
@@ -53,6 +53,10 @@ if(POOLKV_SABOTAGE)
   sim_catches("--disks --kept-pools --seeds 2000"
     write-undecided read-back-for-others keep-receipts end-receipts-at-fence
     end-receipts-off-record record-before-word trust-only-disks)
+  sim_catches("--disks --seeds 5000"
+    retain-formers await-sync await-every-place retain-for-pins retain-until-told
+    claim-former-rows inherit-as-former fall-back-to-formers)
+  sim_catches("--disks --upgrade --seeds 2000" write-pins-ahead keep-pins-on-disks)
   sim_catches("--disks --backups --seeds 500"
     doubt-unclosed-disk doubt-old-disk keep-doubt)
   sim_catches("--disks --clears --seeds 500" clear-on-disk)

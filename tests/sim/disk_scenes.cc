@@ -53,7 +53,11 @@ std::string Simulation::what_ails_the_disk_of(OwnerProcess& owner) {
     if (copy.is_saved() && !drive->image().is_intact(copy.row)) {
       return owner.name() + " keeps a copy that has rotted on its disk";
     }
-    pages += copy.is_saved() ? copy.row.pages() : 0;
+    const bool is_former = copy.stage == owner::DiskStage::kFormer;
+    if (is_former && !may_stay_former(owner, copy.row.value)) {
+      return owner.name() + " is still a former holder";
+    }
+    pages += copy.is_saved() || is_former ? copy.row.pages() : 0;
   }
   for (const owner::DiskRow& row : drive->image().contents().rows) {
     if (disk.find(row.value.id) == nullptr &&
@@ -81,9 +85,7 @@ void Simulation::outlast_a_hung_disk() {
   await([this] { return what_is_unhealed(); });
 }
 
-// In order, which leaves every value on a disk; or by a power cut, which leaves those that were
-// synced. The masters may go too.
-void Simulation::reboot_all_machines() {
+void Simulation::await_known_disks() {
   await([this] {
     const auto is_unknown = [&](const OwnerProcess& owner) {
       return owner.uses_its_disk() &&
@@ -92,6 +94,12 @@ void Simulation::reboot_all_machines() {
     return std::ranges::any_of(owners_, is_unknown) ? "the root does not know every disk" : "";
   });
   world_.run_for(1500ms);  // So that every label has the masters' present runs.
+}
+
+// In order, which leaves every value on a disk; or by a power cut, which leaves those that were
+// synced. The masters may go too.
+void Simulation::reboot_all_machines() {
+  await_known_disks();
   std::map<Incarnation, const OwnerDrive*> drives;
   bool are_labels_current = true;
   for (const OwnerProcess& owner : owners_) {

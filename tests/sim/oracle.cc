@@ -85,6 +85,14 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
   world_.require(decode_each<master::RootCommand>(entry, take), "an entry is garbage");
 }
 
+Format Oracle::format() const {
+  Format oldest = kNewestFormat;
+  for (const auto& [id, group] : groups_) {
+    oldest = id == kRootGroup ? oldest : std::min(oldest, *group.state.roster().format);
+  }
+  return oldest;
+}
+
 void Oracle::for_each_record(const std::function<void(const protocol::Record&)>& visit) const {
   for (const auto& [id, group] : groups_) {
     const master::RecordTable& records = group.state.records();
@@ -212,6 +220,7 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
     };
     world_.require(std::ranges::none_of(named(effect.ended->holders), keeps_it),
                    "a value was given up while a kept pool had it");
+    world_.require(effect.released.empty(), "a value was given up though it had a former holder");
     world_.require(!lasting_.contains(effect.ended->value.id),
                    "a value was given up while a disk had it");
   } else {

@@ -47,6 +47,7 @@ class Oracle {
     return groups_[group].checksums.contains(index);
   }
   LogIndex last_proposal(GroupId group) { return groups_[group].last_proposal; }
+  const master::ShardState& state_of(GroupId shard) { return groups_[shard].state; }
   void for_each_record(const std::function<void(const protocol::Record&)>& visit) const;
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
@@ -70,6 +71,7 @@ class Oracle {
   // An operator has formatted the masters, which ends every value.
   void on_founding();
   protocol::FleetId fleet() const { return fleet_.id(); }
+  Format format() const;  // Of the shard that has the oldest.
   // Whether an operator accounts for the end of this disk, owner or fleet.
   bool was_retired(MasterId disk) const { return retired_.contains(disk); }
   bool was_removed(Member owner) const { return removed_.contains(owner); }

@@ -39,8 +39,11 @@ bool OwnerProcess::uses_its_disk() const {
 }
 
 bool OwnerProcess::has(const protocol::Value& value) const {
-  if (const owner::Copies& copies = core_->copies();
-      copies.is_on_disk(value.id) && drive_->image().is_intact(copies.disk().find(value.id)->row)) {
+  // A former holder may have yet to hear that the value has fallen back to it.
+  if (const owner::DiskCopy* row = core_->copies().disk().find(value.id);
+      row != nullptr &&
+      (core_->copies().is_on_disk(value.id) || row->stage == owner::DiskStage::kFormer) &&
+      drive_->image().is_intact(row->row)) {
     return true;
   }
   const owner::Copy* copy = core_->copies().peek(value.id);

@@ -120,6 +120,9 @@ const World& Simulation::run() {
   if (cluster_.has_disks && world_.chance(0.5)) {
     reboot_all_machines();
   }
+  if (cluster_.has_disks && world_.chance(0.5)) {
+    cut_the_power_amid_moves(oracle_.format());
+  }
   if (world_.chance(0.25)) {
     drain_all_but_one();
   }

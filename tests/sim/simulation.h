@@ -37,6 +37,11 @@ class Simulation {
   using TermSpans =
       std::map<std::pair<size_t, GroupId>, TermSpan>;  // The newest, by master and group.
 
+  struct Durable {
+    size_t disks = 0;
+    bool is_pinned = false;
+  };
+
   void found_masters(size_t count, Format format);
   void add_standbys();
   void add_owners(size_t count);
@@ -96,6 +101,7 @@ class Simulation {
   void fill_disks();
   std::string what_ails_the_disk_of(OwnerProcess& owner);
   void outlast_a_hung_disk();
+  void await_known_disks();
   void reboot_all_machines();
   void start_once_without_disks();
   bool can_shut_down_all() const;
@@ -103,6 +109,16 @@ class Simulation {
   bool leaves_on_disk(const OwnerProcess& owner, const protocol::Value& value) const;
   void forget_a_delete_everywhere();
   void require_no_holder_for(Duration span, WriteId value);
+
+  // handovers.cc
+  void cut_the_power_amid_moves(Format format);
+  void put_in_turn(const std::vector<Digest>& keys, bool pin);
+  std::map<WriteId, Durable> durable_values();
+  static std::set<WriteId> values_of(const std::map<WriteId, Durable>& floors);
+  void begin_moves(bool are_writes_held);
+  void disturb_moves();
+  void require_durable(const std::map<WriteId, Durable>& floors);
+  bool may_stay_former(const OwnerProcess& owner, const protocol::Value& value);
 
   // power_cuts.cc
   void cut_the_power();

@@ -4,6 +4,10 @@
 namespace poolkv::sim {
 
 const World& Simulation::run_with_upgrade() {
+  if (has_roomy_disks_ && world_.chance(0.5)) {
+    await([this] { return what_is_unhealed(); });
+    cut_the_power_amid_moves(oracle_.format());
+  }
   world_.after(world_.between(500ms, 6s), [this] { finish_upgrade(); });
   run();
   await([this] { return what_lacks_the_newest_format(); });
