@@ -27,7 +27,7 @@
  *   BREAK=17  a leader renews only owners that are in the roster in its log
  *   BREAK=18  a renewal reaches the owner behind the revocations that were sent before it,
  *             since a link thread reads its notices before it answers
- *   BREAK=19  a former holder cannot give up its grant, since a Saved may still be on its way
+ *   BREAK=19  a dismissed holder cannot give up its grant, since a Saved may still be on its way
  *   BREAK=20  a link thread does not read a stripe that the writer has named
  *   BREAK=21  the writer enters a lane's grants before it changes their stripe
  *   BREAK=22  only the writer answers for a key that has a tombstone

@@ -43,7 +43,7 @@ Safeguard named(std::string_view name) {
       {"withhold-vote", Safeguard::kWithholdVote},
       {"scrub", Safeguard::kScrub},
       {"disown", Safeguard::kDisown},
-      {"keep-former-holders", Safeguard::kKeepFormerHolders},
+      {"keep-dismissed", Safeguard::kKeepDismissed},
       {"compare-holdings", Safeguard::kCompareHoldings},
       {"await-in-doubt", Safeguard::kAwaitInDoubt},
       {"ask-holders", Safeguard::kAskHolders},

@@ -6,23 +6,23 @@ namespace poolkv {
 
 enum class Safeguard {
   kNone,
-  kAwaitRevocations,   // A change is visible only after every holder has confirmed.
-  kAwaitOldLeases,     // A new leader waits out its predecessor's serving leases.
-  kLeaderLease,        // Only a leader that is sure of its place answers.
-  kVoidOldEpochs,      // Grants end with their epoch.
-  kFreshNotFound,      // A get never takes not-found from a lookup that was sent before it.
-  kAwaitAllCopies,     // A put commits only with its R-th copy in place.
-  kApplyOnce,          // A retried write applies once.
-  kKeepUndecided,      // A copy stays until the shard has decided its put.
-  kCheckIncarnation,   // A commit that names a fenced incarnation is refused.
-  kCheckRoute,         // A source sends only the very value that was asked for.
-  kHonourReadLeases,   // Leased bytes are not freed.
-  kWithholdVote,       // A restarted master does not vote until it has caught up.
-  kScrub,              // Every copy is checked against its checksum now and then.
-  kDisown,             // A holder without a good copy comes off the record.
-  kKeepFormerHolders,  // A former holder is told of the value's end, whatever it has given up.
-  kCompareHoldings,    // A saved copy gets its grant back only if the leader's sums bear it out,
-  kAwaitInDoubt,       // and its revocation is awaited even while the new leader doubts the key.
+  kAwaitRevocations,  // A change is visible only after every holder has confirmed.
+  kAwaitOldLeases,    // A new leader waits out its predecessor's serving leases.
+  kLeaderLease,       // Only a leader that is sure of its place answers.
+  kVoidOldEpochs,     // Grants end with their epoch.
+  kFreshNotFound,     // A get never takes not-found from a lookup that was sent before it.
+  kAwaitAllCopies,    // A put commits only with its R-th copy in place.
+  kApplyOnce,         // A retried write applies once.
+  kKeepUndecided,     // A copy stays until the shard has decided its put.
+  kCheckIncarnation,  // A commit that names a fenced incarnation is refused.
+  kCheckRoute,        // A source sends only the very value that was asked for.
+  kHonourReadLeases,  // Leased bytes are not freed.
+  kWithholdVote,      // A restarted master does not vote until it has caught up.
+  kScrub,             // Every copy is checked against its checksum now and then.
+  kDisown,            // A holder without a good copy comes off the record.
+  kKeepDismissed,     // A dismissed holder is told of the value's end, whatever it has given up.
+  kCompareHoldings,   // A saved copy gets its grant back only if the leader's sums bear it out,
+  kAwaitInDoubt,      // and its revocation is awaited even while the new leader doubts the key.
   // Leases that are paused, kept or shortened.
   kRevokeToPaused,   // An owner whose lease has paused is still sent every revocation.
   kAwaitKeptLeases,  // A renewal ends no wait for an earlier lease that its owner keeps.

@@ -33,9 +33,9 @@ if(POOLKV_SABOTAGE)
   set_tests_properties(cores_without_abort-after-reset PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=abort-after-reset)
   # This one needs four rare events at one host within one lease.
-  add_test(NAME cores_without_keep-former-holders COMMAND cores_test --gtest_filter=FormerHolders.*)
-  set_tests_properties(cores_without_keep-former-holders PROPERTIES LABELS sabotage WILL_FAIL ON
-                       ENVIRONMENT POOLKV_WITHOUT=keep-former-holders)
+  add_test(NAME cores_without_keep-dismissed COMMAND cores_test --gtest_filter=DismissedHolders.*)
+  set_tests_properties(cores_without_keep-dismissed PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=keep-dismissed)
   add_test(NAME cores_without_doubt-false-root COMMAND cores_test --gtest_filter=FalseRootTest.*)
   set_tests_properties(cores_without_doubt-false-root PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=doubt-false-root)

@@ -207,7 +207,7 @@ TEST_F(Saves, TheirChecksWaitBehindARecheck) {
 }
 
 // The Forget stands for one that was sent before a late Saved arrived, and published a new copy.
-TEST(FormerHolders, AreToldOfTheValuesEndThoughTheyHaveGivenUpTheirGrant) {
+TEST(DismissedHolders, AreToldOfTheValuesEndThoughTheyHaveGivenUpTheirGrant) {
   Rig rig;
   const owner::Copy copy = *saved_copy(rig, 1);
   const Incarnation holder = rig.owner(1).report(rig.now()).incarnation;

@@ -39,8 +39,8 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (leases_.has_epoch(effect.dismissed)) {
     // It may still be serving the value, now as a cache.
     const Record& record = *state_.records().find(key);
-    if (enforced(Safeguard::kKeepFormerHolders)) {
-      grants_.keep_former_holder(key, effect.dismissed);
+    if (enforced(Safeguard::kKeepDismissed)) {
+      grants_.keep_dismissed(key, effect.dismissed);
     } else {
       grants_.grant(record, effect.dismissed);
     }

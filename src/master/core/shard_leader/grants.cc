@@ -30,8 +30,8 @@ size_t Grants::add(const Digest& key, WriteId value, Incarnation owner) {
   return place;
 }
 
-void Grants::keep_former_holder(const Digest& key, Incarnation owner) {
-  Owners& owners = former_holders_of(key)[key];
+void Grants::keep_dismissed(const Digest& key, Incarnation owner) {
+  Owners& owners = dismissed_of(key)[key];
   if (std::ranges::count(owners, owner) == 0) {
     owners.push_back(owner);
   }
@@ -53,9 +53,8 @@ void Grants::forget(const Digest& key, WriteId value, Incarnation owner) {
 Grants::Owners Grants::caches(const Digest& key) {
   const auto entry = table_of(key).find(key);
   Owners owners = entry != table_of(key).end() ? entry->second.caches : Owners{};
-  if (const auto former = former_holders_of(key).find(key);
-      former != former_holders_of(key).end()) {
-    owners.insert(owners.end(), former->second.begin(), former->second.end());
+  if (const auto dismissed = dismissed_of(key).find(key); dismissed != dismissed_of(key).end()) {
+    owners.insert(owners.end(), dismissed->second.begin(), dismissed->second.end());
   }
   return owners;
 }
@@ -63,8 +62,8 @@ Grants::Owners Grants::caches(const Digest& key) {
 Grants::Owners Grants::take(const Digest& key) {
   auto entry = table_of(key).extract(key);
   Owners owners = entry ? std::move(entry.mapped().caches) : Owners{};
-  if (const auto former = former_holders_of(key).extract(key)) {
-    owners.insert(owners.end(), former.mapped().begin(), former.mapped().end());
+  if (const auto dismissed = dismissed_of(key).extract(key)) {
+    owners.insert(owners.end(), dismissed.mapped().begin(), dismissed.mapped().end());
   }
   return owners;
 }

@@ -18,12 +18,12 @@ class Grants {
   protocol::Sources grant(const protocol::Record& record, Incarnation owner);
   // For one whose sources a link thread has chosen. Returns its place.
   size_t add(const Digest& key, WriteId value, Incarnation owner);
-  // `Saved` is a grant that nobody asked for, so one may still be on its way to a former holder,
+  // `Saved` is a grant that nobody asked for, so one may still be on its way to a dismissed holder,
   // and cross its Forget. That owner therefore counts as a cache until the value ends.
-  void keep_former_holder(const Digest& key, Incarnation owner);
+  void keep_dismissed(const Digest& key, Incarnation owner);
   // Does nothing if the key has another value by now.
   void forget(const Digest& key, WriteId value, Incarnation owner);
-  Owners caches(const Digest& key);  // With the former holders, which may be.
+  Owners caches(const Digest& key);  // With the dismissed holders, which may be.
   Owners take(const Digest& key);
   void prefetch(const Digest& key) { table_of(key).prefetch(key); }
 
@@ -34,15 +34,15 @@ class Grants {
   };
 
   using Table = absl::flat_hash_map<Digest, Entry>;
-  using FormerHolders = absl::flat_hash_map<Digest, Owners>;
+  using DismissedHolders = absl::flat_hash_map<Digest, Owners>;
 
   Table& table_of(const Digest& key) { return tables_[key.high % tables_.size()]; }
-  FormerHolders& former_holders_of(const Digest& key) {
-    return former_holders_[key.high % former_holders_.size()];
+  DismissedHolders& dismissed_of(const Digest& key) {
+    return dismissed_[key.high % dismissed_.size()];
   }
 
   std::array<Table, 64> tables_;  // Many, so that growing one is a small step.
-  std::array<FormerHolders, 64> former_holders_;
+  std::array<DismissedHolders, 64> dismissed_;
 };
 
 }  // namespace poolkv::master
