@@ -1,4 +1,4 @@
-"""Bug 841: a drain clears old values from a sound disk before the next one has synced them."""
+"""A drain clears no value from a sound disk before the next one has synced it (bug 841)."""
 
 import time
 
@@ -6,16 +6,12 @@ import pytest
 from disk_shim import DiskShim
 
 from harness import KIB, metric, payload, put_eventually, run, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down
 
 VALUES = {f"old {number}": payload(number, 64 * KIB) for number in range(40)}
 
 
-@pytest.mark.parametrize(
-    ("pin", "drains"),
-    [(False, False), (True, True), (False, True)],
-)
+@pytest.mark.parametrize(("pin", "drains"), [(False, False), (True, True), (False, True)])
 def test_old_values_outlast_a_power_cut_amid_a_drain(
     start_cluster: Start, pin: bool, drains: bool
 ) -> None:
@@ -46,5 +42,4 @@ def test_old_values_outlast_a_power_cut_amid_a_drain(
     boot(fleet.owners)
 
     lost = [key for key, value in contents(target, VALUES).items() if value != VALUES[key]]
-    with promise():
-        assert len(lost) == 0
+    assert len(lost) == 0

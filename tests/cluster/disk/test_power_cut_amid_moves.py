@@ -7,7 +7,6 @@ import time
 import pytest
 
 from harness import KIB, Cluster, metric, payload, put_eventually, run, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 from volumes import lose_what_is_unsynced, thin_store
 
@@ -101,6 +100,4 @@ def test_old_pins_outlast_a_drain_beside_bad_disks(start_cluster: Start, stopped
     assert b"sound disks for its pins" in drain.stderr
     if stopped:
         shut_down(fleet.owners[:2])
-    lost = lost_to_a_power_cut(fleet, durable)
-    with promise():
-        assert lost == []
+    assert lost_to_a_power_cut(fleet, durable) == []

@@ -1,0 +1,94 @@
+"""An owner whose value has moved keeps its row until the new holder's disk has one."""
+
+import time
+from subprocess import CompletedProcess
+
+import pytest
+from disk_shim import DiskShim
+
+from harness import KIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
+from reboots import Start, boot, contents, cut_power, shut_down
+
+VALUES = {f"old {number}": payload(number, 64 * KIB) for number in range(40)}
+
+
+def fill_the_first(start_cluster: Start, pin: bool, owners: int = 2) -> Cluster:
+    """It has the only copy of each value, and has synced it. The others are off."""
+    flags = ("--shards", 2, "--disk", "64MiB")
+    fleet = start_cluster(masters=1, owners=owners, replicas=1, pool_mib=32, flags=flags)
+    shut_down(fleet.owners[1:])
+    with fleet.connect(0) as store:
+        for key, value in VALUES.items():
+            put_eventually(store, key, value, pin=pin)
+    wait_until(lambda: metric(fleet.owners[0], "disk_copies") == len(VALUES), "all is written")
+    time.sleep(2)
+    return fleet
+
+
+def start_without_disk(owner: Node) -> None:
+    argv = list(owner.argv)
+    for flag in ("--disk", "--disk-size"):
+        del argv[argv.index(flag) : argv.index(flag) + 2]
+    owner.restart(argv)
+    wait_until(owner.is_ready, f"{owner.name} is ready")
+
+
+def drain(fleet: Cluster, timeout: str) -> CompletedProcess[bytes]:
+    return run("poolkv", "drain", fleet.owners[0].name, "--timeout", timeout, "--dir", fleet.dir)
+
+
+def await_move_to(fleet: Cluster, owner: Node) -> None:
+    with owner.connect() as store:
+        wait_until(
+            lambda: all(list(store.where(key).owners) == [owner.name] for key in VALUES),
+            "every value has moved",
+        )
+
+
+def test_a_drain_of_unpinned_values_to_an_owner_without_a_disk_ends(start_cluster: Start) -> None:
+    fleet = fill_the_first(start_cluster, pin=False)
+    start_without_disk(fleet.owners[1])
+    assert drain(fleet, "30s").returncode == 0
+    assert contents(fleet.owners[1], VALUES) == VALUES
+
+
+def test_a_drain_of_pins_ends_once_an_owner_with_a_disk_has_joined(start_cluster: Start) -> None:
+    fleet = fill_the_first(start_cluster, pin=True, owners=3)
+    _, diskless, late = fleet.owners
+    start_without_disk(diskless)
+    drain(fleet, "100ms")
+    await_move_to(fleet, diskless)
+    assert b"sound disks for its pins" in drain(fleet, "2s").stderr
+
+    boot([late])
+    assert drain(fleet, "30s").returncode == 0
+    cut_power(fleet, fleet.owners)
+    boot([late])
+    assert contents(late, VALUES) == VALUES
+
+
+@pytest.mark.parametrize("pin", [False, True])
+@pytest.mark.parametrize("reboots", [False, True])
+def test_values_fall_back_if_their_new_holder_dies_before_it_has_synced(
+    start_cluster: Start, pin: bool, reboots: bool
+) -> None:
+    fleet = fill_the_first(start_cluster, pin)
+    former, successor = fleet.owners
+    shim = DiskShim(fleet.dir / "fault")
+    successor.restart(shim.command(successor.argv))
+    wait_until(
+        lambda: successor.is_ready() and metric(successor, 'disk_state{state="working"}'),
+        "its disk works",
+    )
+    shim.hold_syncs()
+    try:
+        drain(fleet, "100ms")
+        await_move_to(fleet, successor)
+        successor.kill()
+    finally:
+        shim.set(None)
+    if reboots:
+        cut_power(fleet, [former])
+        boot([former])
+    fleet.tool("remove", successor.name, "--force")
+    assert contents(former, VALUES) == VALUES
