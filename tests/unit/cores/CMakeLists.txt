@@ -107,7 +107,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests FleetSelector.AbstainsUntilItsDisk* FleetSelector.AbstainsUntilItsRecord*)
   list(APPEND safeguards claim-twins-at-shutdown)
   list(APPEND tests *.HeirsWithDisksInDoubt*)
-  list(APPEND safeguards write-pins-ahead reserve-for-pins mark-later-pins yield-found-rows spare-found-pins)
+  list(APPEND safeguards retain-formers reserve-for-pins mark-later-pins yield-found-rows spare-found-pins)
   list(APPEND tests MovingPins.LeaveOneDisk* DurablePins.KeepTheirRoom* DurablePins.KeepItThough*
                     DurablePins.AreWrittenTo* DurablePins.DoNotGiveWay*)
   list(APPEND safeguards guard-removals guard-left-disks guard-former-copies)

@@ -71,6 +71,10 @@ class DurablePins : public testing::Test {
     return rig_.master().status(rig_.now()).owners.at(host).copies;
   }
 
+  uint64_t pins_on_disk(size_t host) {
+    return std::ranges::count_if(rig_.drive(host).rows(), &owner::DiskRow::is_pinned);
+  }
+
   Rig rig_;
   uint64_t last_ = 0;
 };
@@ -213,9 +217,12 @@ class MovingPins : public DurablePins {
 
 TEST_F(MovingPins, LeaveOneDiskOnlyOnceTheyAreDurableOnTheNext) {
   EXPECT_EQ(copies_of(0), held_);
+  EXPECT_EQ(pins_on_disk(0), last_);
   hold_syncs(false);
   rig_.pass(100ms);
   EXPECT_EQ(pinned_bytes(), 0);
+  rig_.pass(2s);
+  EXPECT_EQ(pins_on_disk(0), 0);
 }
 
 TEST_F(MovingPins, DoNotWaitForGoodForSyncsThatHang) {
@@ -236,6 +243,14 @@ TEST_F(MovingPins, LeaveNoRowsIfTheyEndMeanwhile) {
   for (uint64_t pin = 1; pin <= last_; ++pin) {
     EXPECT_FALSE(rig_.drive(1).row_of(key(pin)) || rig_.drive(2).row_of(key(pin)));
   }
+  EXPECT_EQ(pins_on_disk(0), 0);
+}
+
+TEST_F(MovingPins, LeaveNoRowsAfterAClear) {
+  ASSERT_TRUE(rig_.call(1, protocol::Clear{{}, rig_.now() + 5s}));
+  rig_.pass(2s);
+  EXPECT_EQ(copies_of(0), 0);
+  EXPECT_EQ(pins_on_disk(0), 0);
 }
 
 // The first two owners hold all pins, and the third's disk cannot be opened.
@@ -261,9 +276,11 @@ class PinsBesideABadDisk : public DurablePins {
     rig_.pass(15s);
   }
 
-  void expect_one_copy_to_stay() {
-    EXPECT_EQ(copies_of(0) + copies_of(1), kPins);
-    EXPECT_EQ(copies_of(2) + copies_of(3), kPins);
+  // They can be read from the others' memory, and their former holders have kept every row.
+  void expect_all_in_memory_and_on_the_old_disks() {
+    EXPECT_EQ(copies_of(2) + copies_of(3), 2 * kPins);
+    EXPECT_EQ(copies_of(0) + copies_of(1), 2 * kPins);
+    EXPECT_EQ(pins_on_disk(0) + pins_on_disk(1), 2 * kPins);
   }
 };
 
@@ -276,18 +293,18 @@ TEST_F(PinsBesideABadDisk, MoveToTheSoundOne) {
 TEST_F(PinsBesideABadDisk, KeepTheirLastDiskThoughATargetFailsOnlyAsTheyCome) {
   rig_.drive(3).set_holding_syncs(true);
   stop_holders();
-  expect_one_copy_to_stay();
+  expect_all_in_memory_and_on_the_old_disks();
 }
 
-TEST_F(PinsBesideABadDisk, AreRepairedIntoMemoryIfTheClosedDiskStaysAway) {
+TEST_F(PinsBesideABadDisk, KeepTheirDisksHoweverLongThoseStayAway) {
   rig_.drive(3).set_full(true);
   stop_holders();
   rig_.end(0);
   rig_.end(1);
   rig_.pass(30s);
-  expect_one_copy_to_stay();
+  expect_all_in_memory_and_on_the_old_disks();
   rig_.pass(90s);
-  EXPECT_EQ(copies_of(2) + copies_of(3), 2 * kPins);
+  expect_all_in_memory_and_on_the_old_disks();
 }
 
 }  // namespace
