@@ -68,6 +68,14 @@ def test_a_pool_too_large_to_map_drops_none(fleet: Cluster) -> None:
     assert contents(fleet.owners[0], PINS) == PINS
 
 
+@pytest.mark.parametrize(
+    "flags", ["--cache-only", "--zone other", "--disk {}.disk --disk-size 8MiB"]
+)
+def test_other_settings_keep_the_pool(fleet: Cluster, flags: str) -> None:
+    restart_together(fleet, lambda owner: owner.argv + flags.format(owner.socket).split())
+    assert contents(fleet.owners[0], PINS) == PINS
+
+
 def test_another_name_is_refused(fleet: Cluster) -> None:
     restart_together(fleet, lambda owner: owner.argv_with("--name", f"new-{owner.name}"))
     check_refusals(fleet, "is that of the owner o")

@@ -3,11 +3,14 @@
 import itertools
 import time
 from collections.abc import Iterable
-from contextlib import AbstractContextManager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, suppress
+from threading import Event
 
 import pytest
 
-from harness import KIB, PATIENCE, Node, payload, put_eventually, wait_until
+import poolkv
+from harness import KIB, PATIENCE, Node, metric, payload, put_eventually, wait_until
 from hosts import Hosts, masters_at
 from network import between, dropping
 from reboots import contents
@@ -56,6 +59,39 @@ def test_copies_behind_a_dead_card_are_made_again(hosts: Hosts, owners: list[Nod
 
     hosts.tool(MASTERS, "remove", "o1")
     hosts.await_health(MASTERS)
+    assert contents(owners[0], PINS) == PINS
+
+
+def save_and_restore(writer: Node, reader: Node, stop: Event) -> int:
+    """Gives how many blocks came back. A fault may refuse calls, but not change an answer."""
+    hits = 0
+    with writer.connect() as near, reader.connect() as far:
+        for number in itertools.takewhile(lambda _: not stop.wait(0.01), itertools.count()):
+            key = f"{writer.name}/{number}"
+            with suppress(poolkv.Refused, poolkv.OutcomeUnknown, poolkv.Retry):
+                near.put(key, payload(key, 256 * KIB), timeout=2)
+                if (view := far.get(key, timeout=2)) is not None:
+                    with view:
+                        assert bytes(view) == payload(key, 256 * KIB)
+                    hits += 1
+    return hits
+
+
+def test_they_are_made_again_in_full_pools_under_load(hosts: Hosts, owners: list[Node]) -> None:
+    stop = Event()
+    with ThreadPoolExecutor() as threads, ExitStack() as stack:
+        stack.callback(stop.set)
+        pairs = zip(owners, owners[1:] + owners[:1], strict=True)
+        loads = [threads.submit(save_and_restore, *pair, stop) for pair in pairs]
+        wait_until(lambda: all(metric(one, "evictions_total") for one in owners), "pools are full")
+        with cut(owners[:1], owners):
+            wait_until(
+                lambda: not any("o0" in names for names in holders(owners[3]).values()),
+                "no pin counts on it",
+                REPAIRS_WAIT + PATIENCE,
+            )
+        hosts.await_health(MASTERS)
+    assert all(load.result() for load in loads)
     assert contents(owners[0], PINS) == PINS
 
 
