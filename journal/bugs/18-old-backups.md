@@ -94,14 +94,16 @@ That misses a holder which is off, and revocations name no commit.
 **The cost.** Those writes wait for one more sync, which all of a host's share: never beyond their deadline or 500 ms, and not at all while a sync takes over 250 ms.
 No put may wait for the disk tier, so none waits if the record is on that volume.
 
-## What is still open
+## What release 0.3 left open
 
-A backup elects if no owner that is heard has a record of anything later:
+The slow folder and the pins [are fixed now](../witnessed-writes.md), and the rest is a stated limit.
+
+A backup elected if no owner that is heard has a record of anything later:
 
 - The records were emptied, by `--fresh` or with the host, or put back too. Or their owners have been off since the backup, and those that know better are out of reach.
 - The power failed, and all writes since the backup fell into its last second, and nobody who is heard had synced them. They were then saves, or such puts, or the tool's `namespace clear`, or their owner's folder was slow or failing, or their deadline came first.
 
-**In the first case no fix is possible.** [The two runs](../roll-call.md#a-backup-whose-witnesses-are-all-gone) are alike in every disk and message, and in one of them the masters must serve.
+**In the first case every fix costs the healing of a power cut.** [The two runs](../roll-call.md#a-backup-whose-witnesses-are-all-gone) are alike in every disk and message, and in one of them the masters must serve.
 
 | What might tell them apart | Why it does not |
 |---|---|
@@ -117,5 +119,3 @@ A backup elects if no owner that is heard has a record of anything later:
 |---|---|
 | Every write waits for the record's sync, however long | Each save waits for a sync of the system's disk, and a hung one stops its host's writes. |
 | An owner syncs "I may have seen more" before it writes, and abstains if it boots with that | Each power cut under load needs a person, who could tell no better. |
-
-`test_a_backup_gives_no_answer_though_its_owners_have_lost_their_records` shows the first case, and `test_a_power_cut_takes_no_save_from_the_record` the second. Both must fail in every run.

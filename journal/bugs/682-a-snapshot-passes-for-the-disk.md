@@ -1,6 +1,7 @@
 # Bug 682: a copy that was made during the last run passed for the disk
 
-**Still open** in the cases at the end.
+**Fixed** for as long as any group can commit a mark: see [the marks](../disk-marks.md), which also has the limit that
+remains. What follows is how release 0.3 left it.
 
 **Found by** a tester of the fix of bug 531. Both owners started on snapshots of their disks, and a pin that was put
 after those were taken was lost, though the real disks had it.
@@ -32,7 +33,7 @@ does one whose index was copied after the last write, and its values before.
 and two on real processes failed, among them a plain power cut's: a stand-in ends no wait, so a value that is truly gone
 is awaited for ever.
 
-**Why no check can close it.** Take a copy just before a write, and let the holders crash before they tell anyone of its
+**Why no check closes the rest.** Take a copy just before a write, and let the holders crash before they tell anyone of its
 sync. Now let them instead lose their power just before that write, and start on their real disks. The masters and the
 heirs have the same bytes in both cases. In the first they must wait, and in the second they must go on by themselves.
 Only a put that waited for the sync and its mark could part the two. Marks of idle syncs would catch older copies, for
