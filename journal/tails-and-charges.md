@@ -62,7 +62,8 @@ may have been taken by 0.3. It then stays in memory.
 - **What was never written competes for eviction.** Otherwise it would fill a small disk's charge for good, and the
   disk would evict the newest values.
 - **Unclaimed rows give way to any copy,** where they gave way only to pins. Otherwise the puts after a power cut would
-  have only the headroom, a 64th of the disk, until the operator's order.
+  have only the headroom, a 64th of the disk, until the operator's order. Such a row used to go as soon as its `Evict`
+  was sent, so a failover could turn the eviction into a loss. Now it stays until a lookup finds its value gone.
 - **No victim is chosen while rows are being reclaimed.** The kept pool is claimed first, so the first victims to be
   known are the newest values. A test of an upgrade lost one of those to this.
 - **An overcharged disk takes puts as fast as it evicts.** Under a write limit, every full disk of 0.3 is overcharged by

@@ -110,6 +110,17 @@ TEST_F(DurablePins, AreWrittenToAFullDiskThatAwaitsTheOrder) {
   EXPECT_TRUE(has(newest));
 }
 
+TEST_F(DurablePins, AnUnclaimedRowGivesWayToAnyValue) {
+  save_more(kOnADisk + 8, /*pin=*/false);
+  const uint64_t old = last_;
+  crash_all();
+  ASSERT_EQ(save_more(32, /*pin=*/false), 32);
+  reclaim_disks();
+  for (uint64_t number = old - kOnADisk / 2; number <= last_; ++number) {
+    EXPECT_TRUE(has(number)) << number;
+  }
+}
+
 TEST_F(DurablePins, DoNotGiveWayThereThoughTheirRowsAreUnmarked) {
   save_more(kOnADisk - 16, /*pin=*/false);
   for (const size_t host : {0, 1}) {

@@ -7,7 +7,8 @@
 namespace poolkv::owner {
 
 // Evicts values whose rows are still unclaimed, as they may be until an operator acts. Such a row
-// cannot tell that its value is no pin, so its shard is asked first.
+// cannot tell that its value is no pin, so its shard is asked first. The row may be the last copy,
+// so it stays until the shard says that its value has ended.
 class FoundVictims {
  public:
   FoundVictims(Context& context, MasterLinks& links, DiskCopies& disk, Lookups& lookups)
@@ -19,10 +20,13 @@ class FoundVictims {
  private:
   struct Question {
     uint64_t pages = 0;
-    Alarms::Handle timeout;
+    Alarms::Handle next;  // Gives the lookup up, or makes another.
+    bool is_counted = false;
   };
 
+  void ask(const Digest& key, WriteId value);
   void on_answer(WriteId value, const Answer& answer);
+  void ask_to_evict(const protocol::Value& value, Question& question);
 
   Context& context_;
   MasterLinks& links_;
