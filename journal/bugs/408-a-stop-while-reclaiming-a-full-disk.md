@@ -6,6 +6,6 @@
 
 **The fix.** A stopping owner writes in laps over all that is only in memory, until nothing is.
 
-**Tests.** `HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom` stops them at four moments of their claims, and fails without `write-in-laps`. `HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtMakeRoom` does so while no row may be claimed.
+**Tests.** `HeirsThatAreStoppedWhileTheyReclaimFullDisksMakeRoom` stops them at four moments of their claims, and fails without `write-in-laps`. `HeirsThatAreStoppedWhileTheirFullDisksAreInDoubtHaveRoom` does so while no row may be claimed.
 
 **The cost.** A scan of the slots for each lap, at most ten times a second, and only in a stop.

@@ -102,7 +102,7 @@ class ScatteredPages : public testing::Test {
 
 TEST_F(ScatteredPages, GetNoRowThatTheReleaseBeforeCouldNotReadUntilFormat13) {
   state_.format = Format::k12;
-  EXPECT_EQ(add(256 * kKiB + 1)->pages(), 65);
+  ASSERT_EQ(add(256 * kKiB + 1)->pages(), 65);
   disk_.end(WriteId{Incarnation{2}, last_});
   disk_.restore(pins());
   EXPECT_TRUE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes));

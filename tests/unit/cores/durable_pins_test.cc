@@ -173,17 +173,17 @@ TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenBeforeTheOrder) {
   }
 }
 
-TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenThoughTheOrderComesAmidTheirMoves) {
+TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenThoughTheOrderComesBeforeAnySync) {
   rig_.drive(0).set_holding_syncs(true);
   save_large();
-  EXPECT_FALSE(rig_.drive(0).row_of(key(kLarge))) << "their old rows still have the pages";
+  expect_one_row_for_each_pin();
   reclaim_disks();
   rig_.drive(0).set_holding_syncs(false);
   rig_.pass(5s);
   expect_one_row_for_each_pin();
 }
 
-TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenThoughTheirFirstMovesFail) {
+TEST_F(ALargePinAmongUnclaimedOnes, IsWrittenThoughItsFirstWriteFails) {
   rig_.drive(0).set_full(true);
   save_large();
   rig_.drive(0).set_full(false);
