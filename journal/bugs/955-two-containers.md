@@ -2,7 +2,7 @@
 
 **Found by** reading `--machine`'s default, and then shown with UTS namespaces.
 
-**How it showed.** Two of three owners had one kernel and two host names. Pins got both their copies there, and went with that host.
+**How it showed.** Two of three owners had one kernel and two host names. Pins got both their copies there.
 
 **Cause.** The default was the host name, which each container has its own of.
 
