@@ -11,15 +11,16 @@ from released import use_programs, with_client
 WRITER = """
 import pickle, sys, poolkv
 store = poolkv.connect(sys.argv[1], timeout=60)
-for key, value in pickle.load(sys.stdin.buffer).items():
-    while store.put_many([key], [value], pin=sys.argv[2] == "True", timeout=60)[0]:
+values, options = pickle.load(sys.stdin.buffer)
+for key, value in values.items():
+    while store.put_many([key], [value], timeout=60, **options)[0]:
         pass
 """
 
 
-def put_with_client(release: str, owner: Node, values: dict[str, bytes], pin: bool) -> None:
-    command = sys.executable, "-c", WRITER, owner.socket, str(pin)
-    given = pickle.dumps(values)
+def put_with_client(release: str, owner: Node, values: dict[str, bytes], **options: bool) -> None:
+    command = sys.executable, "-c", WRITER, owner.socket
+    given = pickle.dumps((values, options))
     subprocess.run(command, input=given, env=with_client(release), check=True, timeout=PATIENCE)
 
 

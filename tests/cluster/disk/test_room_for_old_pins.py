@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from old_fleets import put_with_client
 
 import poolkv
 from harness import (
@@ -157,9 +158,9 @@ def test_pins_on_an_unread_disk_keep_their_room(start_cluster: Start, mebibytes:
 @pytest.mark.parametrize("pinned_later", [False, pytest.param(True, marks=known_bug(700))])
 def test_pins_of_release_0_2_keep_their_room(start_cluster: Start, pinned_later: bool) -> None:
     fleet = start_with_one_copy(start_cluster, programs=RELEASE_0_2 / "bin")
-    if pinned_later:
-        put_on_disks(fleet, OLD.items())
-    pin_old_values(fleet)
+    for pin in [False, True] if pinned_later else [True]:
+        put_with_client("0.2", fleet.owners[0], OLD, pin=pin, if_absent=True)
+        wait_until(lambda: metric(fleet.owners[0], "disk_copies") == len(OLD), "they are written")
     for node in fleet.masters + fleet.owners:
         use_programs(node, BIN)
     black_out(fleet)

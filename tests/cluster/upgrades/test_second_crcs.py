@@ -4,6 +4,7 @@ import struct
 import subprocess
 import sys
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -142,3 +143,26 @@ def test_under_0_3_they_are_served_until_the_upgrade_is_finished(start_cluster: 
     await_second_crcs(fleet)
     misplace(fleet)
     assert read(fleet.connect(0), "key") == RIGHT
+
+
+def test_many_are_migrated_beside_readers_while_nodes_fail(start_cluster: Start) -> None:
+    fleet = start_cluster(owners=3, pool_mib=64, programs=RELEASE_0_2 / "bin")
+    wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
+    values = {f"key {number}": payload(number, 1 + number % 4096) for number in range(6000)}
+    pin_with_client("0.2", fleet.owners[0], values)
+    stop(fleet)
+    start_as_new(fleet.masters + fleet.owners)
+
+    def wrong_keys(host: int) -> list[str]:
+        store = fleet.connect(host)
+        return [key for key in list(values)[host::3] if read(store, key) != values[key]]
+
+    with ThreadPoolExecutor() as pool:
+        readers = [pool.submit(wrong_keys, host) for host in range(2)]
+        wait_until(fleet.owners[2].is_ready, "it has its copies back")
+        for node in (fleet.owners[2], fleet.masters[0]):
+            node.crash()
+            node.restart()
+        assert [reader.result() for reader in readers] == [[], []]
+    await_second_crcs(fleet)
+    assert wrong_keys(2) == []

@@ -143,7 +143,7 @@ TEST_F(QuorumReadsTest, AFailedLeadersChainIsAskedForWholeWhileTheVotersAreQuick
   set_round_trips(1ms);
   EXPECT_EQ(rounds_for(3 * kBurst, 0s), 3 * kBurst);
   set_round_trips(kDelay);
-  EXPECT_EQ(rounds_for(3 * kBurst, 5ms), kBurst);  // So few messages wait for their frame.
+  EXPECT_EQ(rounds_for(3 * kBurst, kDelay), kBurst);  // So few messages await a frame.
 }
 
 TEST_F(QuorumReadsTest, WithoutALeaderTheVotersAreAskedAtOnce) {
