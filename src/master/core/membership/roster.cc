@@ -18,15 +18,6 @@ Roster::Namespace Roster::namespace_with(protocol::NamespaceId id) const {
   return raw(id) < namespaces->size() ? (*namespaces)[raw(id)] : Namespace{};
 }
 
-std::vector<uint32_t> Roster::removals() const {
-  std::vector<uint32_t> removals;
-  std::ranges::transform(*namespaces, std::back_inserter(removals), &Namespace::removals);
-  while (!removals.empty() && removals.back() == 0) {
-    removals.pop_back();
-  }
-  return removals;
-}
-
 bool Roster::clears_since(const Roster& earlier, protocol::NamespaceId id) const {
   return namespace_with(id).cleared_at > earlier.namespace_with(id).cleared_at;
 }

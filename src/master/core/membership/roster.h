@@ -64,7 +64,6 @@ struct Roster {
   Rank rank() const { return {version, newest}; }
   void leave_out_after(Incarnation last);
   Namespace namespace_with(protocol::NamespaceId id) const;
-  std::vector<uint32_t> removals() const;  // See protocol::Cleared.
   bool clears_since(const Roster& earlier, protocol::NamespaceId id) const;
 
   const Entry* find(Incarnation owner) const;

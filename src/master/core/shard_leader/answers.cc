@@ -102,7 +102,7 @@ void ShardLeader::revoke_generations(const std::vector<protocol::NamespaceGenera
   const Digest key = key_of_clears(index);
   const bool was_settled = revocations_.begin(key, index);
   const auto awaited_by = enforced(Safeguard::kAwaitClears) ? std::optional(key) : std::nullopt;
-  const protocol::Cleared cleared{begun, state_.roster().removals()};
+  const protocol::Cleared cleared{begun};
   for (const Incarnation owner : leases_.owners()) {
     if (leases_.revoke(owner, cleared, awaited_by, Urgency::kSoon) && awaited_by) {
       revocations_.await(key, owner);
