@@ -597,7 +597,9 @@ TEST_F(Shutdowns, OnlyPinsMoveAway) {
   rig_.set_latency(1, 500ms);
   rig_.set_latency(2, 500ms);
   ASSERT_TRUE(goes(0, 20s));
-  EXPECT_EQ(status(0).copies, unpinned);
+  const owner::DiskCopies& disk = rig_.owner(0).copies().disk();  // It may be a former holder yet.
+  EXPECT_EQ(disk.count(owner::DiskStage::kSaved), unpinned);
+  EXPECT_EQ(disk.pins_in(owner::DiskStage::kSaved) + report().pinned_bytes, 0);
   rig_.pass(30s);
   EXPECT_EQ(status(0).copies, unpinned) << "it is awaited";
 }
