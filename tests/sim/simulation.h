@@ -82,8 +82,12 @@ class Simulation {
   bool lets_go(OwnerProcess& leaver, bool must_move_pins);
 
   // stops_without_masters.cc
+  enum class Partner : uint8_t;
   void shut_down_all_without_masters();
   void stop_without_disk_or_masters();
+  OwnerProcess* play(Partner story, OwnerProcess& leaver, const protocol::Record& record);
+  void shut_down(OwnerProcess& owner);
+  OwnerProcess* replace_holder(const OwnerProcess& holder, const OwnerProcess& leaver);
   void cut_from_masters(const OwnerProcess& owner);
   void start_without_disk(OwnerProcess& owner);
   std::optional<protocol::Record> put_one_value_on(OwnerProcess& owner);

@@ -7,14 +7,9 @@ namespace {
 
 constexpr Duration kTimeToLastResort = 12s;
 
-// What has become of the other holder by the time that an owner without a disk stops.
-enum class Partner : uint8_t {
-  kClosed,     // It has shut down. A row of its may have rotted before.
-  kEmptied,    // It has shut down, and come back with an empty disk.
-  kReplaced,   // It has shut down and been replaced, and its successor is lost.
-  kDismissed,  // It has no disk. It has been replaced unawares, and its successor is lost.
-  kOutlived,   // It has been replaced unawares and shut down, and its successor stops too.
-};
+Incarnation other_holder(const protocol::Record& record, const OwnerProcess& one) {
+  return record.holders[record.holders[0] == one.incarnation() ? 1 : 0];
+}
 
 bool goes(OwnerProcess& owner) {
   return owner.is_running() && owner.core().try_to_go(/*is_overdue=*/true, owner.clock());
@@ -25,6 +20,15 @@ void tell_to_stop(OwnerProcess& owner) {
 }
 
 }  // namespace
+
+// What has become of the other holder by the time that an owner without a disk stops.
+enum class Simulation::Partner : uint8_t {
+  kClosed,     // It has shut down. A row of its may have rotted before.
+  kEmptied,    // It has shut down, and come back with an empty disk.
+  kReplaced,   // It has shut down and been replaced, and its successor is lost.
+  kDismissed,  // It has no disk. It has been replaced unawares, and its successor is lost.
+  kOutlived,   // It has been replaced unawares and shut down, and its successor stops too.
+};
 
 // Amid puts, whose ends their holders never hear of.
 void Simulation::shut_down_all_without_masters() {
@@ -50,7 +54,7 @@ void Simulation::shut_down_all_without_masters() {
 // The value must outlast the stop. And if the closed disk has it, the stop must end.
 void Simulation::stop_without_disk_or_masters() {
   const auto story = static_cast<Partner>(world_.random.below(5));
-  world_.log("an owner stops without disk or masters, in story " + std::to_string(int(story)));
+  world_.log("an owner stops without disk or masters, in story " + std::to_string(raw(story)));
   OwnerProcess& leaver = owners_.front();
   for (OwnerProcess& owner : owners_) {
     if (&owner == &leaver || story == Partner::kDismissed) {
@@ -61,80 +65,14 @@ void Simulation::stop_without_disk_or_masters() {
   if (!record) {
     return;
   }
-  const Incarnation first = leaver.incarnation();
-  const Incarnation second = record->holders[record->holders[0] == first ? 1 : 0];
-  OwnerProcess& partner = *running_as(second);
   oracle_.forbid_losses({record->value.id});
-
-  const auto shut_down_partner = [&] {
-    tell_to_stop(partner);
-    world_.run_for(1ms);
-    const Duration overdue_at = world_.now() + 3s;
-    await([&] {
-      const bool goes = partner.core().try_to_go(world_.now() >= overdue_at, partner.clock());
-      return goes ? "" : "a shutdown has not ended";
-    });
-    partner.lose_power();
-  };
-  // Null if nobody takes the value, as when the others share the leaver's machine.
-  const auto replace_partner = [&]() -> OwnerProcess* {
-    operator_.order(protocol::Action::kDrainOwner, partner.name());
-    OwnerProcess* successor = nullptr;
-    const auto is_replaced = [&] {
-      oracle_.for_each_record([&](const protocol::Record& now) {
-        const Incarnation other = now.holders[now.holders[0] == first ? 1 : 0];
-        successor = other != second && other != protocol::kVacancy ? running_as(other) : nullptr;
-      });
-      return successor != nullptr;
-    };
-    world_.run_until(is_replaced, 5s);
-    world_.run_for(2s);  // So that it has synced, and those who can have heard.
-    return successor;
-  };
-
-  OwnerProcess* successor = nullptr;
-  switch (story) {
-    case Partner::kClosed:
-      while (world_.chance(0.999) && partner.drive()->keeps(record->value.id)) {
-        partner.drive()->flip_a_bit();
-      }
-      shut_down_partner();
-      cut_from_masters(leaver);
-      break;
-    case Partner::kEmptied:
-      shut_down_partner();
-      for (const OwnerProcess& owner : owners_) {
-        network_.cut_both_ways(leaver, owner);  // Or the value would be repaired.
-      }
-      partner.drive()->replace({});
-      partner.start();
-      await([&] { return leaver.core().fleet().is_fenced(second) ? "" : "a fence is unheard"; });
-      cut_from_masters(leaver);
-      break;
-    case Partner::kReplaced:
-      shut_down_partner();
-      successor = replace_partner();
-      cut_from_masters(leaver);
-      break;
-    case Partner::kDismissed:
-      cut_from_masters(leaver);
-      cut_from_masters(partner);
-      successor = replace_partner();
-      break;
-    case Partner::kOutlived:
-      for (OwnerProcess& owner : owners_) {
-        if (&owner != &leaver && &owner != &partner) {
-          start_without_disk(owner);
-        }
-      }
-      cut_from_masters(leaver);
-      cut_from_masters(partner);
-      successor = replace_partner();
-      shut_down_partner();
-      break;
-  }
-
+  OwnerProcess* successor = play(story, leaver, *record);
   if (story == Partner::kOutlived && successor != nullptr && cluster_.keeps_pools) {
+    for (OwnerProcess& owner : owners_) {
+      if (&owner != &leaver && &owner != successor) {
+        owner.kill();  // Or it would take the value.
+      }
+    }
     claim_and_miss_the_answer(leaver);
     stop_or_stay(*successor);
   } else if (story != Partner::kOutlived && successor != nullptr) {
@@ -153,6 +91,82 @@ void Simulation::stop_without_disk_or_masters() {
   end_late_drains();
   await([this] { return what_is_unhealed(); });
   oracle_.forbid_losses({});
+}
+
+// It ends with the leaver cut off. Returns the owner that has taken the partner's place, if any.
+OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
+                               const protocol::Record& record) {
+  const Incarnation second = other_holder(record, leaver);
+  OwnerProcess& partner = *running_as(second);
+  OwnerProcess* successor = nullptr;
+  switch (story) {
+    case Partner::kClosed:
+      for (const bool rots = world_.chance(0.5); rots && partner.drive()->keeps(record.value.id);) {
+        partner.drive()->flip_a_bit();
+      }
+      shut_down(partner);
+      cut_from_masters(leaver);
+      break;
+    case Partner::kEmptied:
+      shut_down(partner);
+      for (const OwnerProcess& owner : owners_) {
+        network_.cut_both_ways(leaver, owner);  // Or the value would be repaired.
+      }
+      partner.drive()->replace({});
+      partner.start();
+      await([&] { return leaver.core().fleet().is_fenced(second) ? "" : "a fence is unheard"; });
+      cut_from_masters(leaver);
+      break;
+    case Partner::kReplaced:
+      shut_down(partner);
+      successor = replace_holder(partner, leaver);
+      cut_from_masters(leaver);
+      break;
+    case Partner::kDismissed:
+      cut_from_masters(leaver);
+      cut_from_masters(partner);
+      successor = replace_holder(partner, leaver);
+      break;
+    case Partner::kOutlived:
+      for (OwnerProcess& owner : owners_) {
+        if (&owner != &leaver && &owner != &partner) {
+          start_without_disk(owner);
+        }
+      }
+      cut_from_masters(leaver);
+      cut_from_masters(partner);
+      successor = replace_holder(partner, leaver);
+      shut_down(partner);
+      break;
+  }
+  return successor;
+}
+
+void Simulation::shut_down(OwnerProcess& owner) {
+  tell_to_stop(owner);
+  world_.run_for(1ms);
+  const Duration overdue_at = world_.now() + 3s;
+  await([&] {
+    const bool is_overdue = world_.now() >= overdue_at;
+    return owner.core().try_to_go(is_overdue, owner.clock()) ? "" : "a shutdown has not ended";
+  });
+  owner.lose_power();
+}
+
+// Null if nobody takes the value, as when the others share the leaver's machine.
+OwnerProcess* Simulation::replace_holder(const OwnerProcess& holder, const OwnerProcess& leaver) {
+  operator_.order(protocol::Action::kDrainOwner, holder.name());
+  OwnerProcess* successor = nullptr;
+  const auto is_replaced = [&] {
+    oracle_.for_each_record([&](const protocol::Record& record) {
+      OwnerProcess* other = running_as(other_holder(record, leaver));
+      successor = other != &holder ? other : nullptr;
+    });
+    return successor != nullptr;
+  };
+  world_.run_until(is_replaced, 5s);
+  world_.run_for(2s);  // So that it has synced, and those who can have heard.
+  return successor;
 }
 
 void Simulation::cut_from_masters(const OwnerProcess& owner) {

@@ -53,7 +53,8 @@ TEST_F(Receipts, OutlastARestartWithoutMasters) {
 
 TEST_F(Receipts, EndWhenTheirHolderIsSucceeded) {
   shut_down_partner();
-  rig_.drive(1).set_hanging(true);  // So the records go on naming the predecessor.
+  rig_.hold_checks(true);  // With these two, the records go on naming the predecessor.
+  rig_.drive(1).set_hanging(true);
   rig_.restart(1, {});
   rig_.pass(1s);
   EXPECT_EQ(receipts(), 0);
