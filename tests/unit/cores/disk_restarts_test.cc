@@ -378,6 +378,18 @@ TEST_F(MarksOnShards, LeaveTheRightDisksInUseWhileOneIsUnheard) {
   EXPECT_TRUE(rig_.drive(0).label().unconfirmed->empty());
 }
 
+TEST_F(MarksOnShards, HoldUpNoStop) {
+  crash_with_marks_on(GroupId{2}, GroupId{1});
+  boot_on(own_);
+  rig_.pass(2s);
+  ASSERT_FALSE(rig_.drive(0).label().unconfirmed->empty());
+  ASSERT_TRUE(goes(0, 30s, /*is_overdue=*/true) && goes(1, 30s, /*is_overdue=*/true));
+
+  rig_.set_stalled(std::nullopt);
+  own_ = {rig_.drive(0), rig_.drive(1)};
+  expect_all_from_own_disks();
+}
+
 // The owners have started on the disks of two other fleets.
 class ForeignDisks : public DiskRestarts {
  protected:
