@@ -143,6 +143,18 @@ TEST_F(HardStopsOnSmallDisks, WhatTheyCannotHoldIsEvictedBeforehand) {
   EXPECT_EQ(count_readable(), before);
 }
 
+TEST_F(HardStopsOnSmallDisks, AVictimIsWrittenAfterAllIfItsEvictionIsNeverAnswered) {
+  write_nothing_more();
+  put_more(kInAPool * 3 / 4);
+  rig_.set_latency(0, 1h);
+  ASSERT_TRUE(rig_.reserve(key(++last_), kSize));
+  const owner::DiskCharge& charge = rig_.owner(0).copies().disk_charge();
+  ASSERT_GT(charge.unwritten_pages(owner::DiskCharge::Kind::kEvicting), 0);
+  ASSERT_FALSE(goes(0, 100ms));
+  lose_masters(0);
+  EXPECT_TRUE(goes(0, 30s));
+}
+
 // The parameter is a seed.
 class HardStopsAmongGaps : public HardStopsOnSmallDisks, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(InAnyOrder, HardStopsAmongGaps, testing::Range(0, 100));
