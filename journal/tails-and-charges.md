@@ -70,6 +70,10 @@ may have been taken by 0.3. It then stays in memory.
   most of a pool. A hard limit would stop all puts of an upgraded owner until that much was evicted.
 - **A victim whose shard is away is passed over.** Its pages used to count as room on its way, which was harmless only
   while no put waited for them.
+- **A value within its quota waits its turn,** while a flood's puts are undecided, its writes are under way, or a
+  shard is failing over. Without that, the simulator's flood ended such a value in 10 of 52 seeds with disks. With it, 6
+  of 60 still do. Each of those has a disk of at most 96 KiB behind a pool of at least 192, so the quota has no room there.
 
 **The cost.** Under a write limit, up to one pool's worth of the disk stays blank. A disk that is smaller than its pool
-bounds what its owner holds, and so how long the values live that it shares with larger ones.
+bounds what its owner holds, and so how long the values live that it shares with larger ones. Quotas are checked
+against the pools, so they reserve nothing on such a disk.
