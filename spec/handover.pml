@@ -25,6 +25,7 @@
  *   BREAK=10  a record that does not name an owner does not end its row
  *   BREAK=11  a holder that cannot write an unpinned value says so, and its place waits no more
  *   BREAK=12  that word does not count for a pin, even if the pin came after it
+ *   BREAK=13  an heir reads a row before it says that the row is durable
  */
 #ifndef BREAK
 #define BREAK 0
@@ -44,13 +45,13 @@ bool is_pinned, is_lost;
 #define NAMED(o) (HOLDS(o) || (formers & BIT(o)))
 
 /* The owners. A bad disk keeps what it has, and one that is bad at a start is unread. */
-mtype = { NONE, DIRTY, DURABLE, HOLDER, FORMER, CLAIMING };
+mtype = { NONE, DIRTY, TORN, DURABLE, HOLDER, FORMER, CLAIMING };
 mtype row[N] = NONE, knows[N] = NONE;
 byte sound = BIT(N) - 1;
 byte unread, in_memory, offers, heirs;
 #define IS(set, o) ((set & BIT(o)) != 0)
 #define SEES_ROW(o) (row[o] != NONE && !IS(unread, o))
-#define READABLE(o) (IS(in_memory, o) || SEES_ROW(o) && IS(sound, o))
+#define READABLE(o) (IS(in_memory, o) || SEES_ROW(o) && IS(sound, o) && row[o] != TORN)
 
 mtype = { ADOPT, ADOPT_DURABLE, SYNCED, UNWRITABLE, NO_ROW, DISOWN, CLAIM };
 mtype = { SAVED, RETAINED, RELEASED, DECIDED };
@@ -224,12 +225,13 @@ inline take(o, place) {
 
 #define WORKS(o) (IS(sound, o) && !IS(unread, o))
 #define CAN_WRITE(o) (WORKS(o) && knows[o] == HOLDER && IS(in_memory, o) && row[o] == NONE)
+#define CAN_FIND_TORN(o) (WORKS(o) && knows[o] == HOLDER && row[o] == TORN)
 #define CAN_SYNC(o) (WORKS(o) && row[o] == DIRTY)
 
 /* The leader's question is left out, so it may be answered at any time. */
 #define CAN_REPORT(o) \
   (len(to_leader[o]) == 0 && knows[o] == HOLDER && waiting && \
-   (WORKS(o) -> row[o] == DURABLE : RULE(11)))
+   (WORKS(o) -> row[o] == DURABLE || row[o] == TORN && !RULE(13) : RULE(11)))
 inline report(o) {
   word = (WORKS(o) -> SYNCED : UNWRITABLE);
   to_leader[o]!word, 0
@@ -316,6 +318,7 @@ inline take_turns() {
     :: len(to_leader[i]) > 0 -> commit(i); idle = 0
     :: CAN_FINISH(i) -> finish(i); idle = 0
     :: CAN_WRITE(i) -> row[i] = DIRTY; idle = 0
+    :: CAN_FIND_TORN(i) -> row[i] = NONE; idle = 0
     :: CAN_SYNC(i) -> row[i] = DURABLE; idle = 0
     :: LACKS_IT(i) -> say_no_row(i); idle = 0
     :: CAN_REPORT(i) && WAITS_FOR(i) && (WORKS(i) || !is_pinned) -> report(i); idle = 0
@@ -366,6 +369,7 @@ end:
   STEP(MAY_MOVE(me), moves--; has_moved = true; take(me, 0))
   STEP(MAY_MOVE(me) && R > 1, moves--; has_moved = true; take(me, 1))
   STEP(CAN_WRITE(me), row[me] = DIRTY)
+  STEP(CAN_FIND_TORN(me), row[me] = NONE)
   STEP(CAN_SYNC(me), row[me] = DURABLE)
   STEP(CAN_REPORT(me) && len(to_owner[me]) < 4, report(me))
   STEP(LACKS_IT(me), say_no_row(me))
@@ -377,6 +381,7 @@ end:
   FAULT(MATTERS(me), restart(me))
   FAULT(MATTERS(me), sound = sound & ~BIT(me); restart(me))
   FAULT(MATTERS(me), cut_power(me))
+  FAULT(row[me] == DIRTY, row[me] = TORN; cut_power(me))  /* It keeps the row, and not its pages. */
   FAULT(MATTERS(me), begin_epoch(me))
   FAULT(MATTERS(me) && !was_destroyed, destroy(me))
 #if !RULE(5)

@@ -25,7 +25,10 @@ move into memory. It now demands that the stop ends in the same time, with the p
 
 **Its cost.** With no other sound disk, such a pin is short of a copy until its owner is back or overdue, or a disk is mended. `poolkv drain` waits, and says why.
 
-**Still open.** A drained owner gives its disk up, so no heir could claim a pin there. If it is told to stop before the drain has ended, its pins go into memory after all: to hold it would let another host's
+**What that left open.** A drained owner gives its disk up, so no heir could claim a pin there. If it is told to stop before the drain has ended, its pins go into memory after all: to hold it would let another host's
 bad disk keep this one on for good (G32). The drain's test shows that. Any drain does so if the others have no disks at all. By reading, a pin of over a quarter of a target's disk moves there unwritten too.
 
 So does the repair of an owner that stays away: to hold that [lost more](886-no-repair-beside-bad-disks.md). And so does a shutdown's only live copy, as with R = 1. To keep that on its disk was tried, and undone: the simulator showed a stop that did not end, and one that left the pin unreadable, against G31 (`--disks`, seeds 856138 and 856000, at c793f3d9 with 812's second fix).
+
+**The last fix** is [former holders](../former-holders.md). A pin may move into memory, since its old disk stays named until another has it. The first two fixes remain only for format 12.
+`test_old_pins_outlast_a_drain_beside_bad_disks` now passes with the drained owners stopped too.

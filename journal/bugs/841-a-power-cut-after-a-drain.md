@@ -6,7 +6,7 @@
 
 **The cause.** That of [703](703-a-power-cut-after-a-move.md): only pins are synced before `Adopt` commits, which ends the old holder's row.
 
-**Still open,** as `test_old_values_outlast_a_power_cut_amid_a_drain` shows.
+**The fix** is [former holders](../former-holders.md): the old row stays named until the new one is synced, so no move waits for a disk. The test is `test_old_values_outlast_a_power_cut_amid_a_drain`.
 
 **Tried, and undone.** `ArrivingPins::prepare` took unpinned values too, so that they were synced before `Adopt`.
 
@@ -14,4 +14,4 @@
 2. For every order whose holder still has its copy (`!is_missing`). That passed the test, the unit tests of disks, pins, drains and stops, and 300 seeds of `--disks --kept-pools`.
    But [810](810-pins-wait-for-a-bad-disk.md) returned. With one slow target and one sound one, a drain of 2,000 unpinned values had not ended after 25 s, where it took 6.5 s without the change (one run each).
 
-**What is left to try.** The second, together with a preference for prompt disks in all moves: `is_poor_for_pins` in `repair_targets.cc` covers only pins. Drains to slow disks alone would still go at their pace.
+**What was not tried.** The second, together with a preference for prompt disks in all moves: `is_poor_for_pins` in `repair_targets.cc` covers only pins. Drains to slow disks alone would still go at their pace.

@@ -77,6 +77,7 @@ Safeguard named(std::string_view name) {
       {"lift-charge", Safeguard::kLiftCharge},
       {"retain-formers", Safeguard::kRetainFormers},
       {"await-sync", Safeguard::kAwaitSync},
+      {"prove-inherited-rows", Safeguard::kProveInheritedRows},
       {"await-every-place", Safeguard::kAwaitEveryPlace},
       {"retain-for-pins", Safeguard::kRetainForPins},
       {"retain-until-told", Safeguard::kRetainUntilTold},

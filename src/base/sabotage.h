@@ -136,16 +136,17 @@ enum class Safeguard {
   kDoubtFailedSyncs,   // What a failed sync has covered is read back.
   kTrustDiskAgain,     // The disk is then as good as before.
   // A value that moves from disk to disk.
-  kRetainFormers,      // A holder that is replaced stays a former one,
-  kAwaitSync,          // until its successor's row is durable,
-  kAwaitEveryPlace,    // and that of every other new holder,
-  kRetainForPins,      // and for a pin even if they cannot write it.
-  kRetainUntilTold,    // A record without its owner does not end a row,
-  kClaimFormerRows,    // and a former holder asks again in each epoch.
-  kInheritAsFormer,    // Its heir becomes one,
-  kFallBackToFormers,  // and either takes the place of holders that are all gone.
-  kWritePinsAhead,     // Before format 13, a pin is durable on its new holder's disk before Adopt,
-  kKeepPinsOnDisks,    // and its last copy on a disk moves only to another.
+  kRetainFormers,       // A holder that is replaced stays a former one,
+  kAwaitSync,           // until its successor's row is durable,
+  kProveInheritedRows,  // as a row that it has inherited is only once it has been read,
+  kAwaitEveryPlace,     // and that of every other new holder,
+  kRetainForPins,       // and for a pin even if they cannot write it.
+  kRetainUntilTold,     // A record without its owner does not end a row,
+  kClaimFormerRows,     // and a former holder asks again in each epoch.
+  kInheritAsFormer,     // Its heir becomes one,
+  kFallBackToFormers,   // and either takes the place of holders that are all gone.
+  kWritePinsAhead,      // Before format 13, a pin is durable on its new holder's disk before Adopt,
+  kKeepPinsOnDisks,     // and its last copy on a disk moves only to another.
   // Which copies count.
   kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
   kEndOnlyMismatches,   // or gives an error.

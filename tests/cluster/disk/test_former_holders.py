@@ -1,6 +1,8 @@
 """An owner whose value has moved keeps its row until the new holder's disk has one."""
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from subprocess import CompletedProcess
 
 import pytest
@@ -67,13 +69,10 @@ def test_a_drain_of_pins_ends_once_an_owner_with_a_disk_has_joined(start_cluster
     assert contents(late, VALUES) == VALUES
 
 
-@pytest.mark.parametrize("pin", [False, True])
-@pytest.mark.parametrize("reboots", [False, True])
-def test_values_fall_back_if_their_new_holder_dies_before_it_has_synced(
-    start_cluster: Start, pin: bool, reboots: bool
-) -> None:
-    fleet = fill_the_first(start_cluster, pin)
-    former, successor = fleet.owners
+@contextmanager
+def moved_and_unsynced(fleet: Cluster) -> Iterator[None]:
+    """From the first owner to the second, which syncs nothing until this ends."""
+    successor = fleet.owners[1]
     shim = DiskShim(fleet.dir / "fault")
     successor.restart(shim.command(successor.argv))
     wait_until(
@@ -84,9 +83,36 @@ def test_values_fall_back_if_their_new_holder_dies_before_it_has_synced(
     try:
         drain(fleet, "100ms")
         await_move_to(fleet, successor)
-        successor.kill()
+        yield
     finally:
         shim.set(None)
+
+
+def test_a_row_that_a_power_cut_has_torn_releases_no_former_holder(start_cluster: Start) -> None:
+    """Bug 935."""
+    fleet = fill_the_first(start_cluster, pin=False)
+    former, successor = fleet.owners
+    with moved_and_unsynced(fleet):
+        wait_until(lambda: metric(successor, "disk_copies") == len(VALUES), "all is written")
+        cut_power(fleet, fleet.owners)
+    data = successor.disk / "poolkv.values"
+    with data.open("r+b") as pages:
+        pages.write(bytes(data.stat().st_size))
+    boot(fleet.owners)
+    wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "both are ready")
+    time.sleep(2)  # For the leaders to ask, before a read finds the damage.
+    assert contents(former, VALUES) == VALUES
+
+
+@pytest.mark.parametrize("pin", [False, True])
+@pytest.mark.parametrize("reboots", [False, True])
+def test_values_fall_back_if_their_new_holder_dies_before_it_has_synced(
+    start_cluster: Start, pin: bool, reboots: bool
+) -> None:
+    fleet = fill_the_first(start_cluster, pin)
+    former, successor = fleet.owners
+    with moved_and_unsynced(fleet):
+        successor.kill()
     if reboots:
         cut_power(fleet, [former])
         boot([former])

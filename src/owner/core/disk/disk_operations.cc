@@ -46,6 +46,7 @@ bool DiskOperations::on_done(const DiskCompletion& completion) {
   if (operation.is_overdue || (is_write && has_failed)) {
     last_mishap_ = context_.now;
   }
+  copy.is_proven |= completion.result == DiskResult::kDone;
   if (is_write) {
     copy.row.hash = completion.hash;
     unsynced_.on_written(operation.row);

@@ -7,6 +7,12 @@ namespace poolkv::owner {
 
 using protocol::RowState;
 
+namespace {
+
+constexpr size_t kRowsProvenAtOnce = 32;
+
+}  // namespace
+
 void Handovers::on_asked(GroupId shard, const protocol::AskSynced& question) {
   if (const std::optional<RowState> state = state_as_holder(question)) {
     links_.send_soon(shard,
@@ -27,6 +33,10 @@ std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& qu
   if (!tier_.can_sync()) {
     return is_disk_about_to_open() ? std::nullopt : std::optional(RowState::kUnwritable);
   }
+  if (DiskCopy* row = copies_.disk().find(value)) {
+    prove(*row);
+    return std::nullopt;
+  }
   if (!copies_.is_only_in_memory(value)) {
     return std::nullopt;
   }
@@ -39,6 +49,15 @@ std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& qu
     copies_.offer_to_disk(*copy, DiskCandidate::Occasion::kRepaired);
   }
   return std::nullopt;
+}
+
+// An heir claims an unpinned row unread, though a power cut may have kept it without its pages.
+void Handovers::prove(DiskCopy& row) {
+  if (row.is_saved() && !row.is_proven && !row.is_unreadable && row.operations == 0 &&
+      rows_being_proven_ < kRowsProvenAtOnce) {
+    ++rows_being_proven_;
+    tier_.check(row, [this] { --rows_being_proven_; });
+  }
 }
 
 bool Handovers::is_disk_about_to_open() const {

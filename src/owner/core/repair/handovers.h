@@ -41,6 +41,7 @@ class Handovers {
   };
 
   std::optional<protocol::RowState> state_as_holder(const protocol::AskSynced& question);
+  void prove(DiskCopy& row);
   bool is_disk_about_to_open() const;
   void claim(WriteId value, Former& former);
 
@@ -52,6 +53,7 @@ class Handovers {
   const Reclaimer& reclaimer_;
   Claims claims_;
   absl::btree_map<std::pair<GroupId, WriteId>, Former> formers_;  // Those with a row.
+  size_t rows_being_proven_ = 0;
   std::optional<Time> began_;
 };
 

@@ -36,13 +36,15 @@ void PinsAhead::poll() {
 std::optional<bool> PinsAhead::advance(const Arrival& arrival) {
   const protocol::Record& record = arrival.repair.record;
   const bool may_stay_in_memory = !*arrival.repair.must_be_durable;
-  if (tier_.has_synced(record.value.id)) {
+  const DiskCopy* row = disk_.find(record.value.id);
+  // An earlier run's row cannot be claimed while this repair is undecided.
+  if (tier_.has_synced(record.value.id) || (row != nullptr && row->is_found())) {
     return true;
   }
   if (arrival.copy->ended || !tier_.can_sync() || context_.now >= arrival.deadline) {
     return may_stay_in_memory;
   }
-  if (const DiskCopy* row = disk_.find(record.value.id)) {
+  if (row != nullptr) {
     if (row->stage != DiskStage::kWriting) {
       tier_.want_sync();
     }
