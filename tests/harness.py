@@ -377,6 +377,15 @@ class Cluster:
             finally:
                 process.kill()
 
+    def retire_last_owner(self) -> None:
+        """The only way for pins to go beyond their limit."""
+        owner = self.owners.pop()
+        try:
+            self.tool("drain", owner.name)
+        finally:
+            owner.kill()
+        self.tool("remove", owner.name)
+
     def status(self) -> dict:
         return json.loads(self.tool("status", "--json"))
 

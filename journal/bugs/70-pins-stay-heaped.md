@@ -23,5 +23,5 @@ More pins then have one copy during a restart. After a crash, or a minute's abse
 Not beginning a drain whose pins cannot all fit. That helps only if the successor joins within 3.5 s, since the repairs fill the pools after that. And it leaves all of the owner's pins
 with one copy during the restart, where now only those are that find no room.
 
-**Still open.** Pins that only just fit all move, so that [each keeps its copies](K3-drains-evict.md). With three owners that are 60 to 65% pinned, a put of an eighth of a pool is then refused until the owner is back.
-A reader of the changed tests found that. `test_other_hosts_can_put_after_a_stop_whose_pins_just_fit` is expected to fail.
+**What was left.** Pins that only just fit all move, so that [each keeps its copies](K3-drains-evict.md). With three owners that were 60 to 65% pinned, a put of an eighth of a pool was then refused until the owner was back.
+A reader of the changed tests found that. [New pins now stop](../room-for-pins.md) before a fleet gets there, as `test_other_hosts_can_put_after_a_stop_with_all_the_pins_that_may_be` shows.

@@ -14,6 +14,7 @@ Only a put's writer knows whether it pins, so that holds for all puts. The leade
 **The cost.** Until the last pin is loaded, puts are refused once pins take 31/32 of the pool. A pin that is deleted while its disk awaits `reclaim-disks` keeps its room until that order.
 Nothing can be kept for the pins of a disk that has not been read.
 
-**Still open,** each with a test in that file: the pins of an unread disk; values that 0.2 wrote before they were pinned, whose rows do not say so; and values that are pinned in memory
-through an owner that does not hold them, since their holders check nothing. No fix has been tried.
-One change might serve all three: while its pins exceed the pool, an owner could load the last of them as mere caches. To drop other pins from memory for them would risk a loss to cure a stall.
+**That left three cases,** each with a test in that file: the pins of an unread disk; values that 0.2 wrote before they were pinned, whose rows do not say so; and values that are pinned in memory
+through an owner that does not hold them, since their holders check nothing.
+
+**The second fix** removed the cause, which was to count from rows. [The shards say what they owe, and each holder agrees to a pin](../room-for-pins.md). That also ended both costs above.

@@ -12,6 +12,8 @@
 
 **Why `poolkv remove` let it happen.** It is the way to give up on a dead owner, so it asks nothing, and only `poolkv events` tells of the losses. To refuse would break scripts that fence an owner. The manual said to remove an owner after its drain and its stop, and now says that the drain must have succeeded, and what is lost otherwise.
 
+**Since then** the root [refuses such a removal](../last-copies.md), and the owner may go. The two tests expect that refusal.
+
 **The tests.** `test_a_retired_owner_takes_no_last_copy_along`, `test_nor_does_it_if_it_is_cut_off_beside_a_reboot`, and `AnOrderedDrainOutlastsACutBesideAReboot`.
 
 **The cost.** Bug 723 is open again.

@@ -2,8 +2,10 @@
 
 **Found by** a tester of the disk. It came with the fix of [755](755-rows-that-hide-their-pins.md), which was worse.
 
-**How it shows.** Under a limit that allowed 4.3 MiB, to pin 20 MiB of values that were on the disk wrote all of them within seconds.
+**How it showed.** Under a limit that allowed 4.3 MiB, to pin 20 MiB of values that were on the disk wrote all of them within seconds.
 
-**The cause.** `WriteBehind::mark_pins` writes each again, once, and neither asks nor charges `DiskAdmission`. Nor does `move_pins`.
+**The cause.** `WriteBehind::mark_pins` wrote each again, once, and neither asked nor charged `DiskAdmission`. Nor did `move_pins`.
 
-**Still open,** as `test_pins_keep_to_the_write_limit` shows. To ask there would leave rows unmarked for longer. That has not been tried, for lack of time.
+**The fix.** No row is written again for a pin. [The shards say what room the pins need](../room-for-pins.md), so a row need not.
+
+**The test.** `test_pins_keep_to_the_write_limit`.

@@ -8,4 +8,4 @@
 
 **The fix.** [The root judges such a registration](../last-copies.md) as it does a removal, and `--fresh` erases only once the owner has joined.
 
-**The tests.** `test_no_successor_leaves_last_copies_behind`, `test_such_a_successor_joins_by_itself_once_it_may`, and `LastCopies.KeepOutASuccessorWithAnotherDisk`.
+**The tests.** `test_no_successor_leaves_last_copies_behind`, `test_such_a_successor_joins_by_itself_once_it_may`, and `LastCopies.KeepOutAFreshSuccessor`.

@@ -93,7 +93,6 @@ Safeguard named(std::string_view name) {
       {"agree-to-pins", Safeguard::kAgreeToPins},
       {"limit-pins", Safeguard::kLimitPins},
       {"reserve-for-pins", Safeguard::kReserveForPins},
-      {"mark-later-pins", Safeguard::kMarkLaterPins},
       {"yield-found-rows", Safeguard::kYieldFoundRows},
       {"spare-found-pins", Safeguard::kSpareFoundPins},
       {"doubt-failed-syncs", Safeguard::kDoubtFailedSyncs},

@@ -130,7 +130,6 @@ enum class Safeguard {
   kChargeUnwritten,    // A copy that is only in memory has its room there,
   kLiftCharge,         // but a disk that has failed holds up no put.
   kReserveForPins,     // Nothing new takes the pool's room for pins that are only on the disk.
-  kMarkLaterPins,      // A value that is pinned after it was written gets a row that says so.
   kYieldFoundRows,     // Unclaimed rows give way to a pin,
   kSpareFoundPins,     // once their shard has said that they are none.
   kDoubtFailedSyncs,   // What a failed sync has covered is read back.

@@ -129,6 +129,11 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
       return refused(
           "the value would take its namespace over its pin quota; delete pinned values, or raise "
           "the quota with `poolkv namespace set`");
+    case kNoRoomForPins:
+      return refused(
+          "no room for more pins: they may take 80% of the pools without the largest machine, so "
+          "that it can stop, and those on owners' disks count too; delete pinned values, or add "
+          "owners");
     case kTimedOut:
       return refused("the write timed out before it could be committed; try again");
     case kOverloaded:

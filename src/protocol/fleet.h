@@ -167,6 +167,7 @@ struct OwnerReport {
   HintSince<Format::k11, DiskReport> disk;
   HintSince<Format::k13, CredentialsStatus> credentials;
   HintSince<Format::k13, FleetId> foreign_disk;  // The other fleet whose disk it leaves unused.
+  HintSince<Format::k13, uint64_t> awaited_pin_bytes;  // Beside `pinned_bytes`: see PinRoom.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
@@ -207,6 +208,7 @@ struct FleetUpdate {
   Since<Format::k11, std::vector<Namespace>> namespaces;  // Those that have changed, too.
   HintSince<Format::k11, QuotaPlan> quotas;
   HintSince<Format::k13, std::vector<FleetId>> erased_fleets;  // All, if the version is news.
+  HintSince<Format::k13, PinAllowance> pin_allowance;
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that

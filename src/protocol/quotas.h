@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "base/percent.h"
 #include "protocol/usage.h"
 
 namespace poolkv::protocol {
@@ -33,6 +34,15 @@ struct QuotaPlan {
   bool is_known = false;    // A new leader has yet to count, and the last plan stands.
   uint64_t pool_bytes = 0;  // Of all owners.
   std::vector<Use> uses;
+};
+
+// A pool with more pins than this has too little left for all else. Only missing copies go beyond.
+inline constexpr Percent kCrowdedWithPins = 80;
+
+// An owner holds no new pin once its pins take so much of its pool.
+struct PinAllowance {
+  bool is_known = false;  // Otherwise the last one stands.
+  uint64_t bytes = UINT64_MAX;
 };
 
 // From an owner to the root's leader: its undecided puts that would pin under a quota, oldest

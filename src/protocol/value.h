@@ -98,13 +98,15 @@ enum class WriteOutcome : uint8_t {
   kOverPinQuota,
   kOutdated,     // From a shard: it or the writer has yet to hear of a change to the namespace.
   kNoNamespace,  // It was removed, and the fleet has too many to make it again.
+  kNoRoomForPins,
 };
 
 constexpr auto later_values(WriteOutcome /*any*/) {
   return std::to_array<LaterValue<WriteOutcome>>(
       {{WriteOutcome::kOverPinQuota, Format::k11, WriteOutcome::kPoolFull},
        {WriteOutcome::kOutdated, Format::k12, WriteOutcome::kTimedOut},
-       {WriteOutcome::kNoNamespace, Format::k12, WriteOutcome::kTimedOut}});
+       {WriteOutcome::kNoNamespace, Format::k12, WriteOutcome::kTimedOut},
+       {WriteOutcome::kNoRoomForPins, Format::k13, WriteOutcome::kPoolFull}});
 }
 
 }  // namespace poolkv::protocol

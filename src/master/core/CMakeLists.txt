@@ -30,6 +30,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/rescues.cc
   membership/order_checks.cc
   membership/owner_links.cc
+  quotas/pin_allowances.cc
   quotas/pin_ledger.cc
   quotas/quota_keeper.cc
   quotas/usage_counter.cc
@@ -47,6 +48,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/shortfall.cc
   shard_leader/zone_spread.cc
   shard_leader/last_copy_count.cc
+  shard_leader/owed_to_heirs.cc
   membership/shard_map.cc
   shard_state/shard_snapshot.cc
   shard_state/shard_state.cc

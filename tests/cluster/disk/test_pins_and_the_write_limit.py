@@ -1,18 +1,17 @@
-"""Bug 823: to pin values that are on the disk writes them again, beyond the write limit."""
+"""To pin a value that is on the disk does not write it again (bug 823)."""
 
 import time
 
 import pytest
 
 from harness import KIB, metric, payload, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import boot, shut_down, start_with_disks
 
 LIMIT = 64 * KIB
 VALUES = {f"key {number}": payload(number, 256 * KIB) for number in range(80)}
 
 
-@pytest.mark.parametrize("if_absent", [pytest.param(True, marks=known_bug(823)), False])
+@pytest.mark.parametrize("if_absent", [True, False])
 def test_pins_keep_to_the_write_limit(start_cluster, if_absent):
     fleet = start_with_disks(start_cluster, "128MiB", owners=1, flags="--disk-write-limit 64KiB")
     (owner,) = fleet.owners
@@ -28,5 +27,4 @@ def test_pins_keep_to_the_write_limit(start_cluster, if_absent):
     time.sleep(3)
     written = metric(owner, "disk_written_bytes_total")
     allowed = LIMIT * (60 + time.monotonic() - began) + 256 * KIB  # With a minute's burst.
-    with promise():
-        assert written <= allowed
+    assert written <= allowed

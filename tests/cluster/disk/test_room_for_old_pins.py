@@ -20,7 +20,6 @@ from harness import (
     put_eventually,
     wait_until,
 )
-from known_bugs import known_bug, promise
 from reboots import (
     Start,
     await_call_for_order,
@@ -31,7 +30,7 @@ from reboots import (
     shut_down,
     start_with_disks,
 )
-from released import RELEASE_0_2, use_programs
+from released import RELEASE_0_2, RELEASED_BIN, use_programs
 
 OLD = {f"old {number}": payload(number, 256 * KIB) for number in range(80)}
 
@@ -109,9 +108,9 @@ def black_out(fleet: Cluster) -> None:
     )
 
 
-@pytest.mark.parametrize("pins", [False, pytest.param(True, marks=known_bug(700))])
+@pytest.mark.parametrize("pins", [False, True])
 def test_values_that_are_pinned_in_memory_leave_room(start_cluster: Start, pins: bool) -> None:
-    """Only the writer's owner checks for room, and here it holds nothing."""
+    """The writer's owner holds nothing, so it is for the holder to refuse."""
     fleet = start_with_one_copy(start_cluster, owners=2)
     writer = fleet.owners[1]
     shut_down([writer])
@@ -132,11 +131,10 @@ def test_values_that_are_pinned_in_memory_leave_room(start_cluster: Start, pins:
         with suppress(poolkv.Refused, poolkv.OutcomeUnknown):
             store.put(key, value, pin=pins, if_absent=True, timeout=20)
     fleet.tool("reclaim-disks")
-    with promise():
-        assert is_all_readable(store, list(OLD))
+    assert is_all_readable(store, list(OLD))
 
 
-@pytest.mark.parametrize("mebibytes", [4, pytest.param(20, marks=known_bug(700))])
+@pytest.mark.parametrize("mebibytes", [4, 20])
 def test_pins_on_an_unread_disk_keep_their_room(start_cluster: Start, mebibytes: int) -> None:
     fleet = start_with_one_copy(start_cluster)
     (owner,) = fleet.owners
@@ -151,11 +149,10 @@ def test_pins_on_an_unread_disk_keep_their_room(start_cluster: Start, mebibytes:
     (owner.disk / "link").unlink()
     boot([owner])
     assert contents(owner, ["first"]) == {"first": b"value"}
-    with promise():
-        assert is_all_readable(store, list(OLD))
+    assert is_all_readable(store, list(OLD))
 
 
-@pytest.mark.parametrize("pinned_later", [False, pytest.param(True, marks=known_bug(700))])
+@pytest.mark.parametrize("pinned_later", [False, True])
 def test_pins_of_release_0_2_keep_their_room(start_cluster: Start, pinned_later: bool) -> None:
     fleet = start_with_one_copy(start_cluster, programs=RELEASE_0_2 / "bin")
     for pin in [False, True] if pinned_later else [True]:
@@ -168,5 +165,19 @@ def test_pins_of_release_0_2_keep_their_room(start_cluster: Start, pinned_later:
     put_eventually(store, "first", b"value")
     pin_what_fits(store, 20, patience=2)
     fleet.tool("reclaim-disks")
-    with promise():
-        assert is_all_readable(store, list(OLD))
+    assert is_all_readable(store, list(OLD))
+
+
+@pytest.mark.parametrize("upgraded", ["masters", "owners"])
+def test_pins_keep_their_room_amid_an_upgrade(start_cluster: Start, upgraded: str) -> None:
+    """A leader of release 0.3 tells nothing of what is owed, and such an heir cannot be told."""
+    fleet = start_with_one_copy(start_cluster, programs=RELEASED_BIN)
+    pin_old_values(fleet)
+    for node in getattr(fleet, upgraded):
+        use_programs(node, BIN)
+    black_out(fleet)
+    store = fleet.connect(0)
+    put_eventually(store, "first", b"value", pin=True)
+    pin_what_fits(store, 20, patience=2)
+    fleet.tool("reclaim-disks")
+    assert is_all_readable(store, list(OLD))

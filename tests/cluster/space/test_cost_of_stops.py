@@ -1,19 +1,33 @@
-"""What is left of bug 70: an owner that stops takes its room along."""
+"""Bug 70: the pins that may be leave room for an owner's stop."""
 
-from test_room_for_repairs import MASTERS, await_last_move, fill, start_owners
+import time
 
-from harness import MIB, payload
+import pytest
+from test_room_for_repairs import MASTERS, POOL_MIB, VALUE_BYTES, await_last_move, start_owners
+
+import poolkv
+from harness import MIB, PATIENCE, payload, read
 from hosts import Hosts
-from known_bugs import known_bug, promise
 
 
-@known_bug(70)
-def test_other_hosts_can_put_after_a_stop_whose_pins_just_fit(hosts: Hosts) -> None:
+def test_other_hosts_can_put_after_a_stop_with_all_the_pins_that_may_be(hosts: Hosts) -> None:
     hosts.found(MASTERS, "--shards", 6)
     owners = start_owners(hosts, range(3))
-    fill(hosts, owners, 0.62, pin=True)
+    stores = [hosts.connect(owner) for owner in owners]
+    pool_in_values = POOL_MIB * MIB // VALUE_BYTES
+    pins, refusals = {}, []
+    for number in range(int(0.62 * 3 * pool_in_values / 2)):  # They would just fit two pools.
+        key, value = f"key {number}", payload(number, VALUE_BYTES)
+        try:
+            stores[number % 3].put(key, value, pin=True, timeout=PATIENCE)
+            pins[key] = value
+        except poolkv.Refused as refusal:
+            refusals.append(str(refusal))
+            time.sleep(0.02)  # Meanwhile the root shares out what is left.
+    assert len(pins) == pytest.approx(0.8 * pool_in_values, abs=4)
+    assert all("80% of the pools without the largest machine" in text for text in refusals)
+
     owners[0].terminate()
     await_last_move(hosts)
-    errors = hosts.connect(owners[1]).put_many(["key"], [payload(0, 4 * MIB)])
-    with promise():
-        assert not any(errors)
+    assert not any(stores[1].put_many(["key"], [payload(0, 4 * MIB)]))
+    assert not [key for key, value in pins.items() if read(stores[1], key) != value]

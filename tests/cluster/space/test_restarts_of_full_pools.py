@@ -13,11 +13,13 @@ VALUES_PER_OWNER = 256  # With two copies each, they would fill its pool.
 def start_filled(
     start_cluster: Start, share: float, pin: bool = False
 ) -> tuple[Cluster, list[str]]:
-    fleet = start_cluster(masters=1, owners=OWNERS, pool_mib=32, flags=("--shards", 6))
+    fleet = start_cluster(masters=1, owners=OWNERS + pin, pool_mib=32, flags=("--shards", 6))
     stores = fleet.connect_to_all()
     keys = [f"{number}" for number in range(int(share * OWNERS * VALUES_PER_OWNER))]
     for number, key in enumerate(keys):
         put_eventually(stores[number % OWNERS], key, payload(key, SIZE), pin=pin)
+    if pin:
+        fleet.retire_last_owner()
     return fleet, keys
 
 

@@ -37,6 +37,7 @@ class Fleet:
         for index in range(blocks_in(pinned_share)):
             put_eventually(store, f"pin {index}", bytes(BLOCK), pin=True)
         holder = hosts.start_owner(1, masters, pool_mib=8 * POOL_MIB)
+        holder.restart(holder.argv_with("--machine", "o0"))  # One machine has no limit for pins.
         hosts.await_health(masters, "o1")
         writer = hosts.connect(holder)
         for key in keys:

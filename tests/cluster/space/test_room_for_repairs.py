@@ -32,6 +32,16 @@ def fill(hosts, owners, share, pin=False):
     return values
 
 
+def overfill_with_pins(hosts: Hosts, owners: list[Node], share: float) -> dict[str, bytes]:
+    """Pins go beyond their limit only if a machine is retired."""
+    (spare,) = start_owners(hosts, [9])
+    values = fill(hosts, owners, share, pin=True)
+    assert hosts.tool(MASTERS, "drain", spare.name).returncode == 0
+    spare.kill()
+    assert hosts.tool(MASTERS, "remove", spare.name).returncode == 0
+    return values
+
+
 @pytest.mark.parametrize(
     ("count", "share", "pin"), [(8, 0.5, False), (8, 0.5, True), (8, 0.85, False), (3, 0.64, False)]
 )
@@ -90,7 +100,7 @@ def test_pins_spread_again_when_an_owner_is_back(hosts, away, share):
     ]
     for owner in owners:
         hosts.await_health(MASTERS, owner.name)
-    values = fill(hosts, owners, share, pin=True)
+    values = overfill_with_pins(hosts, owners, share)
     with away(owners[0]):
         wait_until(lambda: sum(share > 0.95 for share in pinned_shares(hosts)) == 2, "two are full")
     hosts.await_health(MASTERS, owners[0].name)
@@ -112,7 +122,7 @@ def await_last_move(hosts: Hosts) -> None:
 def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts: Hosts) -> None:
     hosts.found(MASTERS, "--shards", 6)
     owners = start_owners(hosts, range(3), "--drain-timeout", "20s")
-    fill(hosts, owners, 0.7, pin=True)
+    overfill_with_pins(hosts, owners, 0.7)
     store = hosts.connect(owners[1])
     os.kill(owners[0].pid, signal.SIGTERM)
     await_last_move(hosts)
@@ -127,7 +137,7 @@ def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts: Hosts) -
 def test_a_drain_that_cannot_end_leaves_room_for_puts(hosts: Hosts, replicas: int) -> None:
     hosts.found(MASTERS, "--shards", 6, "--replicas", replicas)
     owners = start_owners(hosts, range(3))
-    fill(hosts, owners, 0.7 * 2 / replicas, pin=True)
+    overfill_with_pins(hosts, owners, 0.7 * 2 / replicas)
     assert hosts.tool(MASTERS, "drain", owners[0].name, "--timeout", "3s").returncode != 0
     await_last_move(hosts)
     put_eventually(hosts.connect(owners[1]), "key", payload(0, 4 * MIB))
@@ -136,7 +146,7 @@ def test_a_drain_that_cannot_end_leaves_room_for_puts(hosts: Hosts, replicas: in
 def test_an_ordered_drain_takes_all_the_room_that_it_needs(hosts: Hosts) -> None:
     hosts.found(MASTERS, "--shards", 6)
     owners = start_owners(hosts, range(3))
-    fill(hosts, owners, 0.6, pin=True)
+    overfill_with_pins(hosts, owners, 0.6)
     done = hosts.tool(MASTERS, "drain", owners[0].name, "--timeout", "40s")
     assert done.returncode == 0, done.stderr
 

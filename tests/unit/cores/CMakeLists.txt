@@ -5,7 +5,7 @@ target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
                                handover_test.cc shutdown_test.cc receipts_test.cc departures_test.cc borrowed_budgets_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
-  last_copies_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
+  last_copies_test.cc pin_room_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   reachability_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
   crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
@@ -47,7 +47,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DirectReads.NoneTakes* DirectReads.ALoanEnds* DirectReads.AFence*
                     DirectReads.ALoanEnds* DirectReads.AHintIsDeclined*)
   list(APPEND safeguards expect-stopped-back crowd-only-to-end make-way-when-stuck repair-in-turns)
-  list(APPEND tests DeparturesTest.AStopWhose* DeparturesTest.ADrainWhose* DeparturesTest.OwnersThat*
+  list(APPEND tests *.AStopWhose* *.ADrainWhose* DeparturesTest.OwnersThat*
                     RepairsTest.ASourceSends*)
   list(APPEND safeguards compare-old-copies withhold-old-values)
   list(APPEND tests OldValues.AreLost* OldValues.AreServedOnly*)
@@ -107,9 +107,11 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests FleetSelector.AbstainsUntilItsDisk* FleetSelector.AbstainsUntilItsRecord*)
   list(APPEND safeguards claim-twins-at-shutdown)
   list(APPEND tests *.HeirsWithDisksInDoubt*)
-  list(APPEND safeguards retain-formers reserve-for-pins mark-later-pins yield-found-rows spare-found-pins)
-  list(APPEND tests MovingPins.LeaveOneDisk* DurablePins.KeepTheirRoom* DurablePins.KeepItThough*
+  list(APPEND safeguards retain-formers reserve-for-pins yield-found-rows spare-found-pins)
+  list(APPEND tests MovingPins.LeaveOneDisk* DurablePins.KeepTheirRoom*
                     DurablePins.AreWrittenTo* DurablePins.DoNotGiveWay*)
+  list(APPEND safeguards await-every-debt agree-to-pins limit-pins)
+  list(APPEND tests OwedPins.KeepOutNewOnesUntil* OwedPins.KeepTheirRoomFrom* PinLimit.Leaves*)
   list(APPEND safeguards guard-removals guard-left-disks guard-former-copies)
   list(APPEND tests LastCopies.AreRemoved* LastCopies.KeepOut* LastDurableCopies.*)
   list(APPEND safeguards count-only-reachable spare-halves)

@@ -11,14 +11,16 @@ class DeparturesTest : public testing::Test {
  protected:
   static constexpr uint32_t kSize = 32 * kKiB;
 
-  explicit DeparturesTest(size_t hosts = 3) : hosts_(hosts) {}
+  explicit DeparturesTest(size_t hosts = 3, size_t spares = 0)
+      : hosts_(hosts), rig_(hosts + spares) {}
 
   // Until the pools have this share between them.
   void fill(double share, bool pin = false) {
     for (uint64_t number = 1; 2.0 * number * kSize < share * hosts_ * Rig::kPoolBytes; ++number) {
       protocol::Commit request = rig_.reserve({number << 54, number}, kSize).value();
       request.pin = pin;
-      ASSERT_TRUE(rig_.call(0, request));
+      const auto done = std::get<protocol::WriteDone>(rig_.call(0, request).value());
+      ASSERT_NE(done.outcomes.at(0), protocol::WriteOutcome::kNoRoomForPins);
       rig_.pass(50ms);
     }
     rig_.pass(1s);
@@ -50,7 +52,22 @@ class DeparturesTest : public testing::Test {
   }
 
   size_t hosts_;
-  Rig rig_{hosts_};
+  Rig rig_;
+};
+
+// Pins go beyond their limit only if a machine is retired.
+class DeparturesAmongManyPins : public DeparturesTest {
+ protected:
+  DeparturesAmongManyPins() : DeparturesTest(3, /*spares=*/1) {}
+
+  void overfill(double share) {
+    fill(share, /*pin=*/true);
+    drain(3);
+    ASSERT_EQ(fill_of(3).pinned, 0);
+    rig_.end(3);
+    rig_.give({protocol::Action::kRemoveOwner, "3"});
+    rig_.pass(1s);
+  }
 };
 
 TEST_F(DeparturesTest, AStopLeavesNoCopyBehindThoughItMustEvict) {
@@ -64,15 +81,15 @@ TEST_F(DeparturesTest, AStopLeavesNoCopyBehindThoughItMustEvict) {
   EXPECT_TRUE(rig_.owner(2).is_ready(rig_.now()));
 }
 
-TEST_F(DeparturesTest, AStopMovesAllPinsThatFit) {
-  fill(0.62, /*pin=*/true);
+TEST_F(DeparturesAmongManyPins, AStopMovesAllPinsThatFit) {
+  overfill(0.62);
   rig_.owner(2).leave();
   ASSERT_TRUE(goes(2, 5s));
   EXPECT_EQ(fill_of(2).pinned, 0);
 }
 
-TEST_F(DeparturesTest, AStopWhosePinsCannotAllFitCrowdsNobodyWhileItIsExpectedBack) {
-  fill(0.7, /*pin=*/true);
+TEST_F(DeparturesAmongManyPins, AStopWhosePinsCannotAllFitCrowdsNobodyWhileItIsExpectedBack) {
+  overfill(0.7);
   const Percent most = std::max<Percent>(fill_of(1).pinned, master::kCrowdedWithPins);
   rig_.owner(2).leave();
   ASSERT_FALSE(goes(2, 5s));
@@ -89,8 +106,8 @@ TEST_F(DeparturesTest, AnOrderedDrainEndsThoughItMustEvict) {
   EXPECT_TRUE(rig_.owner(2).report(rig_.now()).is_spent);
 }
 
-TEST_F(DeparturesTest, ADrainWhosePinsCannotAllFitCrowdsNobody) {
-  fill(0.7, /*pin=*/true);
+TEST_F(DeparturesAmongManyPins, ADrainWhosePinsCannotAllFitCrowdsNobody) {
+  overfill(0.7);
   const Percent most = std::max<Percent>(fill_of(1).pinned, master::kCrowdedWithPins);
   drain(2);
   EXPECT_LE(fill_of(1).pinned, most);

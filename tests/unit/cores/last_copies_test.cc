@@ -66,17 +66,15 @@ TEST_F(LastCopies, AreAssumedWhileNoShardCanCount) {
   EXPECT_TRUE(removes(1));
 }
 
-TEST_F(LastCopies, KeepOutASuccessorWithAnotherDisk) {
+TEST_F(LastCopies, KeepOutAFreshSuccessor) {
   let_die(1);
   const Incarnation predecessor = member(0).incarnation;
-  const uint64_t id = std::exchange(rig_.drive(0).label().id, 12345);
+  rig_.drive(0).set_fresh(true);
   rig_.restart(0);
-  rig_.pass(3s);
   EXPECT_EQ(member(0).incarnation, predecessor);
 
-  rig_.drive(0).label().id = id;
+  rig_.drive(0).set_fresh(false);
   rig_.restart(0);
-  rig_.pass(3s);
   EXPECT_NE(member(0).incarnation, predecessor);
 }
 

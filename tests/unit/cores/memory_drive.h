@@ -20,6 +20,7 @@ class MemoryDrive : public owner::Drive {
   void set_holding_writes(bool holds) { holds_writes_ = holds; }
   void set_holding_syncs(bool holds) { holds_syncs_ = holds; }
   void set_unusable(bool is_unusable) { is_unusable_ = is_unusable; }
+  void set_fresh(bool is_fresh) { is_fresh_ = is_fresh; }  // It erases nothing, though.
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failing(bool fails) { fails_ = fails; }
   void spoil_sector(WriteId value) { unreadable_ = value; }  // Until it is written again.
@@ -31,6 +32,7 @@ class MemoryDrive : public owner::Drive {
   size_t operations_on_pool() const;
 
   uint32_t pages() const override { return values_by_page_.size(); }
+  bool is_fresh() const override { return is_fresh_; }
   void open() override { is_opening_ = true; }
   void write(owner::DiskOpId id, const owner::DiskRow& row, Extent from) override;
   void read(owner::DiskOpId id, const owner::DiskRow& row, std::optional<Extent> into) override;
@@ -62,6 +64,7 @@ class MemoryDrive : public owner::Drive {
   bool holds_writes_ = false;
   bool holds_syncs_ = false;
   bool is_unusable_ = false;
+  bool is_fresh_ = false;
   bool is_full_ = false;
   bool fails_ = false;
 };

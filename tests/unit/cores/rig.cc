@@ -376,8 +376,8 @@ void Rig::restart(size_t host, const Remnants& remnants) {
   }
   ended_.push_back(std::move(nodes_[host]));
   start(host, remnants);
-  // A daemon lets no worker or peer in before then.
-  while (nodes_[host]->self == Incarnation{}) {
+  // A daemon lets no worker or peer in before then. But the root may refuse it.
+  for (const Time end = now_ + 30s; nodes_[host]->self == Incarnation{} && now_ < end;) {
     pass(kStep);
   }
 }

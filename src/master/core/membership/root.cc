@@ -135,7 +135,8 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   const FleetState::Facts& facts = fleet.facts();
   Time stamp;
   TermSpan term_span;
-  if (const Member* member = fleet.find(owner)) {
+  const Member* member = fleet.find(owner);
+  if (member != nullptr) {
     note_former_fleet(member->identity.name, context_, leader_->proposals);
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
@@ -152,6 +153,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     stamp = watch.stamp;
     term_span = leader_->term_span;
     leader_->retention.add(heartbeat.reuse);
+    leader_->pin_allowances.on_report(heartbeat.report);
     const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
     if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
         heartbeat.known_version == facts.version) {
@@ -162,6 +164,10 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       facts.version, facts.settings, {},          leader_->retention.plan(now),
       stamp,         term_span,      facts.format};
   update.quotas = leader_->quotas.plan();
+  // In an older format no holder is told which copies are pins.
+  if (member != nullptr && *facts.format >= Format::k13) {
+    update.pin_allowance = leader_->pin_allowances.give(*member);
+  }
   if (heartbeat.known_version < facts.version) {
     const auto is_news = [&](const auto& one) { return one.changed_at > heartbeat.known_version; };
     std::ranges::copy_if(facts.members, std::back_inserter(update.changed), is_news);
@@ -307,6 +313,8 @@ void Root::poll(Time now) {
     review_leaders();
     review_health(now);
     review_masters();
+    leader_->pin_allowances.review(context_.fleet.facts().members,
+                                   context_.fleet.facts().settings.replicas);
   }
   if (leader_->proposals.are_all_applied() && leader_->disk_marks.due(now)) {
     mark_disks();

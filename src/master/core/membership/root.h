@@ -7,6 +7,7 @@
 #include "master/core/context.h"
 #include "master/core/membership/last_copy_guard.h"
 #include "master/core/proposals.h"
+#include "master/core/quotas/pin_allowances.h"
 #include "master/core/quotas/quota_keeper.h"
 #include "master/core/retention/retention_planner.h"
 #include "protocol/timing.h"
@@ -75,6 +76,7 @@ class Root : public consensus::StateMachine {
     RetentionPlanner retention{listening_since};
     QuotaKeeper quotas;
     LastCopyGuard guard;
+    PinAllowances pin_allowances;
     absl::btree_map<Incarnation, Watch> watches;
     absl::btree_map<uint64_t, LinkId> orders;          // By nonce.
     absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.

@@ -30,11 +30,9 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
     return;
   }
   const Digest& key = *effect.key;
+  owed_.on_applied(effect);
   if (effect.ended) {
     revoke_everywhere(*effect.ended, index, effect.evictor, now);
-    if (effect.ended->pinned) {
-      tell_heirs();  // Its writer may want that room at once.
-    }
   }
   if (leases_.has_epoch(effect.dismissed)) {
     // It may still be serving the value, now as a cache.

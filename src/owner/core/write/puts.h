@@ -68,7 +68,9 @@ class Puts {
     Deadline deadline;
     std::optional<Time> found_value;  // When it first learned that the key is taken.
     bool submitted = false;
-    Offer offer;  // If it has been submitted with this owner among its holders.
+    PinRoom::Promise pin_room;    // If this owner is among its targets.
+    bool lacks_pin_room = false;  // Some owner has declined it for that.
+    Offer offer;                  // If it has been submitted with this owner among its holders.
     std::vector<Target> targets;
     Duration waited{};  // For its targets, by its next reminder.
     Alarms::Handle reminder;
@@ -95,7 +97,7 @@ class Puts {
   // Goes on at once, unless a quota must first give room for a pin of that size.
   void with_grant(Put& put, uint32_t size, const std::function<void()>& go_on);
   void withdraw_at_lapse(Put& put);
-  void refuse_pin(Put& put);
+  void refuse_pin(Put& put, protocol::WriteOutcome reason);
   void look_first(Put& put);
   // A put whose key was taken goes round these until it has verified a value, or has made one.
   void start_again(WriteId id);
@@ -112,6 +114,8 @@ class Puts {
   protocol::WriteOutcome why_too_few_copies(const Put& put) const;
   bool can_hold(const Put& put, Incarnation owner) const;
   unsigned drawback(const Put& put, Incarnation owner) const;
+  bool awaits_own_room(const Put& put) const;
+  bool may_hold_locally(const Put& put) const;
   bool hold_locally(Put& put);
   bool ask_another(Put& put);
   void ask(Put& put, Incarnation owner);
@@ -125,6 +129,7 @@ class Puts {
   // Ends a put that has not been sent to its shard. One that has is answered, but goes on.
   void give_up(Put& put, protocol::WriteOutcome reason);
   void finish(WriteId id, protocol::WriteOutcome outcome);
+  void drop_targets(Put& put);
   void discard_copies(const Put& put, const protocol::Holders& kept);
 
   Context& context_;

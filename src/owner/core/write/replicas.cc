@@ -35,6 +35,14 @@ void Replicas::on_store(const protocol::Store& store) {
   }
   const bool can_take = !fleet_.refuses_copies() && !waiting_.contains(id) && !is_deaf_to(store) &&
                         store.value.size <= context_.settings.max_value_bytes;
+  PinRoom::Promise pin_room;
+  if (can_take && may_be_pin(store)) {
+    pin_room = copies_.pin_room().promise(store.value.size);
+    if (!pin_room) {
+      fleet_.post(id.writer, protocol::Stored{id, false, context_.self, *store.pin});
+      return;
+    }
+  }
   const Hold copy = can_take ? copies_.find_or_add(store.value) : Hold{};
   if (!copy) {
     answer(id, false);
@@ -45,7 +53,8 @@ void Replicas::on_store(const protocol::Store& store) {
   copy->put_in = *store.space;
   waiting_[id] = {copy, Offer(copy),
                   context_.alarms.set(context_.now + protocol::kPlacementLease,
-                                      [this, id] { on_lease_expired(id); })};
+                                      [this, id] { on_lease_expired(id); }),
+                  std::move(pin_room)};
   pulling_[id] = &*copy;
   fetcher_.fetch_from(copy, {id.writer, writer->identity.address},
                       [this, copy, id](FetchResult result) { on_pulled(*copy, id, result); });
@@ -93,6 +102,11 @@ void Replicas::end_run(Incarnation writer) {
   fleet_.post(writer, protocol::Probe{context_.self, true, copies_.space().room(context_.now)});
 }
 
+// Until an upgrade from 0.3 is finished, no writer says.
+bool Replicas::may_be_pin(const protocol::Store& store) const {
+  return (*store.pin || context_.format < Format::k13) && enforced(Safeguard::kAgreeToPins);
+}
+
 // The put would be decided, and its value ended in time, without this owner hearing of either. The
 // copy could then never be freed. Where the writer has no lease either, it will say `Discard`.
 bool Replicas::is_deaf_to(const protocol::Store& store) const {
@@ -104,6 +118,7 @@ bool Replicas::is_deaf_to(const protocol::Store& store) const {
 // It may also be the first to have a lease from a new leader.
 bool Replicas::is_early(const protocol::Store& store) const {
   return fleet_.find(store.value.id.writer) == nullptr ||
+         (may_be_pin(store) && !copies_.pin_room().is_known()) ||
          (is_deaf_to(store) && !writes_.is_long_cut_off(store.value.key));
 }
 

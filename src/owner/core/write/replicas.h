@@ -31,6 +31,7 @@ class Replicas {
     Hold copy;
     Offer offer;
     Alarms::Handle placement_lease;
+    PinRoom::Promise pin_room;
   };
 
   struct EarlyStore {
@@ -44,6 +45,7 @@ class Replicas {
     Alarms::Handle overdue;
   };
 
+  bool may_be_pin(const protocol::Store& store) const;
   bool is_deaf_to(const protocol::Store& store) const;
   bool is_early(const protocol::Store& store) const;
   void keep_for_later(const protocol::Store& store);
