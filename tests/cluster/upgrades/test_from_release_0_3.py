@@ -4,7 +4,6 @@ import json
 import subprocess
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from harness import (
     BIN,
@@ -21,7 +20,7 @@ from harness import (
 )
 from hosts import Hosts, masters_at
 from network import between, dropping
-from reboots import boot, contents, put_on_disks, shut_down
+from reboots import boot, contents, put_on_disks, roll, shut_down
 from released import RELEASED_BIN, use_programs
 
 OLD = RELEASED_BIN
@@ -43,14 +42,6 @@ def start_old_fleet(start_cluster: Callable[..., Cluster]) -> tuple[Cluster, dic
             values[key] = payload(key, 16 * KIB)
             put_eventually(store, key, values[key], pin=True)
     return fleet, values
-
-
-def roll(fleet: Cluster, programs: Path) -> None:
-    for node in (fleet.owners[0], *fleet.masters, fleet.owners[1]):
-        node.stop_for_restart() if node in fleet.owners else node.terminate()
-        use_programs(node, programs)
-        node.restart()
-        fleet.tool("wait", node.name)
 
 
 def reboot_as_new(fleet: Cluster) -> None:
