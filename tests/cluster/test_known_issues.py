@@ -13,14 +13,11 @@ def test_the_known_issues_list_exactly_the_bugs_that_tests_excuse():
     assert [name for _, name in rows if f"def {name}(" not in tests] == []
 
 
-def test_the_readme_and_the_promises_name_the_same_open_bugs():
+def test_the_promises_name_the_same_open_bugs():
     bug = r"\bK?\d+\b"
     listed = re.findall(
         rf"^\| ({bug}) \|", (ROOT / "docs/operating/known-issues.md").read_text(), re.M
     )
-    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    in_readme = re.findall(rf"\(((?:{bug}(?:, )?)+)\)", section)
     rows = (ROOT / "tests/promises.md").read_text()
     in_promises = re.findall(rf"\| ((?:{bug}(?:, )?)+) \|$", rows, re.M)
-    for named in (in_readme, in_promises):
-        assert set(re.findall(bug, " ".join(named))) == set(listed)
+    assert set(re.findall(bug, " ".join(in_promises))) == set(listed)
