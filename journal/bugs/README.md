@@ -6,43 +6,15 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 
 ## Open
 
-- [Bug 18: a backup from before a change of members elected the former members](18-old-backups.md)
-- [Bug 27: one worker's stray write changed another's value](27-stray-writes.md)
 - [Bug 43: masters that were equally starved passed their groups round](43-groups-go-round.md)
 - [Bug 59: in its caller's process, vLLM's reset waits for poolkv](59-reset-waits-in-the-callers-process.md)
-- [Bug 70: after one restart, pins filled the other owners for good](70-pins-stay-heaped.md)
 - [Bug 130: a client that copies can hold two thirds of a pool](130-a-second-budget.md)
 - [Bug 132: a fleet claimed another's empty disk, at an address that it had left](132-an-empty-disk-at-a-former-address.md)
 - [Bug 137: a host that takes over a running master's host name never succeeds it](137-a-host-name-moves.md)
 - [Bug 150: a worker can block its owner by punching holes in its own files](150-holes-in-mailboxes.md)
-- [Bug 664: killed workers of 0.1 and 0.2 kept their copied slots for 30 s](664-older-workers-keep-their-rooms.md)
 - [Bug 671: a master that was cut off from both others never stopped](671-a-cut-off-master-never-stops.md)
-- [Bug 682: a copy that was made during the last run passed for the disk](682-a-snapshot-passes-for-the-disk.md)
-- [Bug 683: an owner with a bad disk stayed if it had missed another's closing](683-a-missed-closing-holds-a-stop.md)
-- [Bug 684: a host with a bad disk did not power off without masters](684-a-bad-disk-keeps-its-host-on.md)
-- [Bug 700: after a boot, new pins took the room of pins that were only on the disk](700-new-pins-shut-old-pins-out.md)
-- [Bug 701: to fit a large value, a disk evicted values within their quota](701-a-stretch-ignores-quotas.md)
-- [Bug 703: a power cut just after a move lost old pins](703-a-power-cut-after-a-move.md)
-- [Bug 720: `--fresh` by hand left the unit's witness record](720-fresh-by-hand.md)
-- [Bug 723: after a drain that cannot end, the owner does not power off](723-a-stuck-drain-holds-the-host.md)
-- [Bug 724: to format a fleet anew after a power cut leaves every disk unusable](724-formatting-after-a-power-cut.md)
-- [Bug 763: a queued write copied without any bound](763-queued-saves-copy-everything.md)
-- [Bug 790: a host with a full disk does not power off without masters](790-poweroff-with-full-disks.md)
-- [Bug 792: a put that is under way as the quorum goes keeps its holders on](792-poweroff-amid-a-put.md)
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
-- [Bug 823: values that are pinned later are written beyond the limit](823-later-pins-pass-the-write-limit.md)
-- [Bug 833: a put that a thread has seen cancelled saves later bytes](833-a-call-from-another-thread.md)
-- [Bug 841: a power cut just after a drain loses old unpinned values](841-a-power-cut-after-a-drain.md)
-- [Bug 842: the manual's shutdown does not end amid a drain](842-a-shutdown-amid-a-drain.md)
-- [Bug 850: a pin that fits no gap between other pins is never written](850-a-pin-fits-no-gap.md)
-- [Bug 880: a read misses a `cancel` that was bound early](880-a-cancel-that-was-bound-early.md)
-- [Bug 881: a read misses the cancellation of a task that got it indirectly](881-reads-in-an-iterator.md)
-- [Bug 888: a stop does not end if a large pin must go among smaller ones that fit no gap](888-a-stop-among-smaller-pins.md)
-- [Bug 896: unclaimed pins whose reads have failed never move](896-unreadable-pins-never-move.md)
-- [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
-- [Bug K12: whatever nobody had thought of was left out of the keys](K12-unjudged-settings.md)
-- [Bug K15: a call missed the cancellation of the task that it was handed to](K15-a-call-that-misses-its-cancellation.md)
-- [Bug K16: values that end in their own CRC32C share one checksum](K16-values-that-share-a-checksum.md)
+- [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -66,6 +38,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 15: masters gave a voter up because an empty disk answered at its address](15-empty-disk-gives-up.md)
 - [Bug 16: three masters of seven took everything with them](16-three-of-seven.md)
 - [Bug 17: masters that had missed a change of members advised orders that lost values](17-advice-from-stale-masters.md)
+- [Bug 18: a backup from before a change of members elected the former members](18-old-backups.md)
 - [Bug 19: the tool refused the `recover` that the masters asked for](19-recover-refused.md)
 - [Bug 20: another connector's pages were saved as our own](20-failed-load-saved.md)
 - [Bug 21: the tier gave one user the blocks of another's image](21-numbered-images.md)
@@ -75,6 +48,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 25: servers that rotated their keys differently shared blocks](25-longrope.md)
 - [Bug 26, in vLLM: weights that were written with no call poisoned other servers](26-direct-writes-in-vllm.md)
 - [Bug 26, in SGLang: weights that were written with no request were never noticed](26-sglang-direct-writes.md)
+- [Bug 27: one worker's stray write changed another's value](27-stray-writes.md)
 - [Bug 28: a tensor or an array was left on recycled bytes](28-released-memoryviews.md)
 - [Bug 29: a flood of reads or saves wedged an owner](29-floods-wedge-an-owner.md)
 - [Bug 30: a long chain was restored once, and then gave nothing](30-second-long-restore.md)
@@ -115,6 +89,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 67: owners kept the backups' terms, and ignored the right disks](67-terms-of-backups.md)
 - [Bug 68: a rolling restart filled the last owners](68-repairs-ignore-room.md)
 - [Bug 69: pages that no step had computed were saved](69-pages-that-no-step-computed.md)
+- [Bug 70: after one restart, pins filled the other owners for good](70-pins-stay-heaped.md)
 - [Bug 71: a timeout of the wrong type ended vLLM at its first long request](71-timeouts-of-the-wrong-type.md)
 - [Bug 72: `commit_many` went on long after its timeout](72-commit-overruns-its-timeout.md)
 - [Bug 73: `poolkv put` read its input from the start](73-put-rereads-its-input.md)
@@ -324,18 +299,25 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 661: calls still missed their maker's cancellation](661-calls-miss-a-cancellation.md)
 - [Bug 662: `asyncio.shield` no longer spared a task's calls](662-a-shield-spares-no-call.md)
 - [Bug 663: a server that a plugin had patched saved under a plain server's name](663-a-plugins-own-switch.md)
+- [Bug 664: killed workers of 0.1 and 0.2 kept their copied slots for 30 s](664-older-workers-keep-their-rooms.md)
 - [Bug 670: a needed master went once it was out of descriptors](670-a-needed-master-without-descriptors.md)
 - [Bug 672: a leader that one owner could not reach stayed while another owner kept restarting](672-restarts-keep-an-unreached-leader.md)
 - [Bug 673: the manual promised a call back that needs `upgrade finish`](673-no-summons-before-the-upgrade.md)
 - [Bug 674: a stopped owner does not write its last witness record](674-a-stop-drops-the-last-sightings.md)
 - [Bug 680: a stop that could not end filled every pool with pins](680-a-stuck-stop-fills-the-pools.md)
 - [Bug 681: a rolling restart still evicts from pools that are quite full](681-restarts-of-full-pools-evict.md)
+- [Bug 682: a copy that was made during the last run passed for the disk](682-a-snapshot-passes-for-the-disk.md)
+- [Bug 683: an owner with a bad disk stayed if it had missed another's closing](683-a-missed-closing-holds-a-stop.md)
+- [Bug 684: a host with a bad disk did not power off without masters](684-a-bad-disk-keeps-its-host-on.md)
 - [Bug 685: repairs into pools took the places of unread disks](685-repairs-displace-unread-disks.md)
 - [Bug 686: a disk that was mended by a restart never got what it had missed](686-a-mended-disk-never-catches-up.md)
 - [Bug 690: a task that only looked at a call freed it from its maker's timeout](690-an-onlooker-takes-a-call.md)
 - [Bug 691: beside full views, a value that exceeds its buffer gives `Retry`](691-a-short-buffer-beside-full-views.md)
 - [Bug 692: one tenant's open slots stopped the eviction of values that no quota protects](692-open-slots-stop-evictions.md)
+- [Bug 700: after a boot, new pins took the room of pins that were only on the disk](700-new-pins-shut-old-pins-out.md)
+- [Bug 701: to fit a large value, a disk evicted values within their quota](701-a-stretch-ignores-quotas.md)
 - [Bug 702: a full disk that awaited `reclaim-disks` wrote no new pin](702-a-second-power-cut.md)
+- [Bug 703: a power cut just after a move lost old pins](703-a-power-cut-after-a-move.md)
 - [Bug 704: a drain evicted from full disks beside an empty one](704-drains-ignore-disks.md)
 - [Bug 705: a backup of a stopped fleet elected on one owner's word](705-a-cold-backup-needs-one-owner.md)
 - [Bug 706: of five hosts that were powered off in turn, the third never went](706-hosts-in-turn-stall-at-the-third.md)
@@ -345,8 +327,11 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 712: a hit ended a server that returns its routed experts](712-routed-experts-of-a-hit.md)
 - [Bug 713: a model with remote code shared nothing at its first start](713-remote-code-shares-nothing.md)
 - [Bug 714: SGLang returned false experts for loaded tokens](714-sglangs-experts-of-a-hit.md)
+- [Bug 720: `--fresh` by hand left the unit's witness record](720-fresh-by-hand.md)
 - [Bug 721: `in_one_zone` was zero while every value lay in one zone](721-uncounted-zones.md)
 - [Bug 722: a keeper lingered for a minute with no pool](722-a-keeper-lingers-for-nothing.md)
+- [Bug 723: after a drain that cannot end, the owner did not power off](723-a-stuck-drain-holds-the-host.md)
+- [Bug 724: to format a fleet anew after a power cut leaves every disk unusable](724-formatting-after-a-power-cut.md)
 - [Bug 725: the restart that should cancel a drain carried it out first](725-a-restart-carries-a-drain-out.md)
 - [Bug 726: owners of two fleets shared their witness files](726-shared-witness-files.md)
 - [Bug 727: heirs with kept pools and disks in doubt did not shut down](727-no-shutdown-before-the-order.md)
@@ -364,6 +349,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 760: Transformers' whole cache of remote code was in the key](760-remote-code-that-uses-torch.md)
 - [Bug 761: a read that was done wrote to its buffers later](761-a-done-read-writes-later.md)
 - [Bug 762: `interrupt()` turned a finished prefetch into a miss](762-an-interrupt-drops-what-had-come.md)
+- [Bug 763: a queued write copied without any bound](763-queued-saves-copy-everything.md)
 - [Bug 764: unawaited reads held up a queue's threads](764-unawaited-reads-hold-the-threads.md)
 - [Bug 765: a reset dropped saves well within their timeout](765-a-reset-drops-saves.md)
 - [Bug 766: a file beside the launcher parted equal engines](766-a-stray-file-parts-engines.md)
@@ -372,7 +358,9 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 772: a delete was acknowledged before its witness record was synced](772-a-delete-outruns-two-syncs.md)
 - [Bug 773: the watchdog's restart undid a fence](773-a-watchdog-undoes-a-fence.md)
 - [Bug 780: older clients lost their local hits](780-older-clients-lost-their-hits.md)
+- [Bug 790: a host with a full disk does not power off without masters](790-poweroff-with-full-disks.md)
 - [Bug 791: one pin kept a host with a bad disk on, once the masters had gone](791-poweroff-beside-a-pin.md)
+- [Bug 792: a put that was under way as the quorum went kept its holders on](792-poweroff-amid-a-put.md)
 - [Bug 800: an editable library was in no key](800-an-editable-library.md)
 - [Bug 802: `interrupt()` filled reused buffers](802-an-interrupt-fills-reused-buffers.md)
 - [Bug 803: a clean stop voided an order to be fresh](803-a-stop-voids-an-order.md)
@@ -383,22 +371,48 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 820: a power cut beside a large pin lost old pins](820-a-moved-pins-pages-are-reused.md)
 - [Bug 821: with one late link between masters, pins passed their quota](821-a-late-link-passes-the-pin-quota.md)
 - [Bug 822: a clear while pins moved gave several values one row on the disk](822-a-clear-amid-moves.md)
+- [Bug 823: values that are pinned later are written beyond the limit](823-later-pins-pass-the-write-limit.md)
 - [Bug 830: beside a store that was given up, vLLM stopped all requests](830-a-given-up-store-stops-vllm.md)
 - [Bug 831: vLLM missed a quick restart of LMCache's server](831-a-quick-restart-of-lmcache.md)
 - [Bug 832: behind LMCache, one model in two folders shared nothing](832-the-path-parts-lmcache.md)
+- [Bug 833: a put that a thread has seen cancelled saves later bytes](833-a-call-from-another-thread.md)
 - [Bug 834: a read misses the cancellation of an eager task](834-eager-tasks.md)
 - [Bug 840: a power cut lost old values that were just being pinned](840-a-power-cut-amid-pinning.md)
+- [Bug 841: a power cut just after a drain loses old unpinned values](841-a-power-cut-after-a-drain.md)
+- [Bug 842: the manual's shutdown did not end amid a drain](842-a-shutdown-amid-a-drain.md)
 - [Bug 843: each read that went to a task beside a large table froze the loop](843-reads-beside-a-table.md)
+- [Bug 850: a pin that fits no gap between other pins is never written](850-a-pin-fits-no-gap.md)
 - [Bug 860: the simulator blamed a restart for the repair of a vacancy](860-the-oracle-misses-a-vacancy.md)
 - [Bug 870, which was none: `poolkv wait` does not pass once a router has left](870-wait-beside-a-departed-router.md)
 - [Bug 875: an owner replaced the pool of a keeper that it could not reach](875-a-keeper-out-of-reach.md)
+- [Bug 880: a read misses a `cancel` that was bound early](880-a-cancel-that-was-bound-early.md)
+- [Bug 881: a read misses the cancellation of a task that got it indirectly](881-reads-in-an-iterator.md)
 - [Bug 885: a failover let a held drain move pins into memory](885-a-failover-lets-a-held-drain-go.md)
 - [Bug 886: after a shutdown beside bad disks, pins were never repaired](886-no-repair-beside-bad-disks.md)
 - [Bug 887: with one copy, another owner's bad disk delayed a stop](887-a-bad-disk-delays-anothers-stop.md)
+- [Bug 888: a stop does not end if a large pin must go among smaller ones that fit no gap](888-a-stop-among-smaller-pins.md)
 - [Bug 890: counts of usage filled the masters' links](890-usage-fills-the-masters-links.md)
 - [Bug 895: a moment of bad reads ended pins that were being moved](895-a-bad-read-amid-a-move.md)
+- [Bug 896: unclaimed pins whose reads have failed never move](896-unreadable-pins-never-move.md)
+- [Bug 901: a smaller `pool` dropped the kept pool](901-a-smaller-pool.md)
+- [Bug 902: copies behind a dead data card still counted](902-a-dead-data-card.md)
+- [Bug 903: the manual's way to save large values saved later bytes](903-a-save-on-a-thread.md)
+- [Bugs 906, 907 and 917: renewed certificates were ignored](906-renewed-certificates.md)
+- [Bugs 908 and 918: a key of another kind crashed, and a key of another role was not named](908-a-key-of-another-kind.md)
+- [Bug 909: a worker that called `exec` kept its leases and its place](909-a-worker-outlives-exec.md)
+- [Bug 911: two fleets hid each other's alerts](911-two-fleets-alerts.md)
+- [Bug 924: a process's first queued call imported asyncio](924-a-queue-imports-asyncio.md)
+- [Bug 935: a torn row released the former holder](935-a-torn-row.md)
+- [Bug 945: `poolkv remove` ended last copies with no question asked](945-remove-ends-last-copies.md)
+- [Bug 946: a start with `--fresh`, or without the disk setting, ended a disk's last copies](946-a-successor-leaves-its-disk-behind.md)
+- [Bug 955: two containers on one host counted as two machines](955-two-containers.md)
+- [Bug 956: an autoscaler's scale-down skipped the drain](956-a-scale-down.md)
+- [Bug 960: a clear missed an engine that had fallen back to the default namespace](960-an-engine-in-the-default-namespace.md)
+- [Bug 961: an awaited commit saved what an array wrote later](961-an-array-outlives-an-awaited-commit.md)
+- [Bug 965: a value that awaited its second CRC read as missing](965-a-withheld-value-read-as-missing.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
+- [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
 - [Bug K4: a kill during a slide lost the copy, and a deleted socket the pool](K4-a-kill-during-a-slide.md)
 - [Bug K5: pins that lay in one tier only](K5-pins-in-one-tier.md)
 - [Bug K6: a value was lost though a cache had it](K6-a-good-cache-of-a-lost-value.md)
@@ -407,8 +421,11 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug K9: a former fleet's masters captured owners](K9-a-former-fleet-captures-owners.md)
 - [Bug K10: a dead worker's device wrote into another value](K10-a-dead-workers-device.md)
 - [Bug K11: two histories had one term span](K11-two-histories-with-one-term-span.md)
+- [Bug K12: whatever nobody had thought of was left out of the keys](K12-unjudged-settings.md)
 - [Bug K13: pages that no step had written could be saved](K13-unwritten-pages.md)
 - [Bug K14: a clear just after an upgrade missed some of an engine's processes](K14-a-clear-after-an-upgrade.md)
+- [Bug K15: a call missed the cancellation of the task that it was handed to](K15-a-call-that-misses-its-cancellation.md)
+- [Bug K16: values that end in their own CRC32C share one checksum](K16-values-that-share-a-checksum.md)
 - [Bug K18: a save counted on a load that began before it](K18-a-save-joins-a-load.md)
 - [K19: owners cannot vouch for a master's disk](K19-owners-cannot-vouch-for-a-disk.md)
 - [Bug K20: a stalled LMCache server held a request without limit](K20-a-stalled-lmcache-server.md)
