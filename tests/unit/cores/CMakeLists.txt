@@ -62,7 +62,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests HardStops.AnUndecidedCopy* Receipts.Outlast* Receipts.EndWhenTheirHolderIsSucceeded
                     Receipts.EndWhenTheirHolderIsOff* Receipts.KeepAnHeir* Receipts.AreNotNeeded*)
   list(APPEND safeguards write-in-laps)
-  list(APPEND tests HardStopsOnSmallDisks.*)
+  list(APPEND tests HardStops.WritesThatHaveFailed*)
   list(APPEND safeguards compare-holdings await-in-doubt)
   list(APPEND tests Audits.OnlyEnded* AuditsInDoubt.*)
   list(APPEND safeguards spare-named-stripes read-notices-first time-posted-revocations)

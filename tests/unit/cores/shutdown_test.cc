@@ -196,6 +196,20 @@ TEST_F(HardStops, AShutdownOutlastsAPauseOfEveryDisk) {
   }
 }
 
+TEST_F(HardStops, WritesThatHaveFailedAreTriedAgain) {
+  write_nothing_more();
+  put_more(16);
+  rig_.drive(0).set_full(true);
+  rig_.drive(1).set_full(true);
+  stop_both();
+  EXPECT_FALSE(both_go(3s));
+  rig_.drive(0).set_full(false);
+  rig_.drive(1).set_full(false);
+  ASSERT_TRUE(both_go(15s));
+  expect_all_on_closed_disk(0);
+  expect_all_on_closed_disk(1);
+}
+
 TEST_F(HardStops, AClosingThatHasHungIsTriedAgain) {
   put_more(16);
   ASSERT_TRUE(goes(0));
