@@ -30,6 +30,14 @@ class HardStops : public testing::Test {
     rig_.pass(1s);
   }
 
+  // The first two owners hear nothing from the master any more.
+  void put_one_undecided() {
+    rig_.set_latency(0, 1h);
+    rig_.set_latency(1, 1h);
+    rig_.request(rig_.reserve(key(++last_), kSize).value());
+    rig_.pass(100ms);
+  }
+
   uint64_t count_readable() {
     uint64_t count = 0;
     for (uint64_t number = 1; number <= last_; ++number) {

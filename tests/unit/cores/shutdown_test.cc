@@ -116,10 +116,7 @@ TEST_F(HardStopsWithKeepers, ADrainedOwnerThatIsCutOffLeavesEverythingOnItsDisk)
 
 TEST_F(HardStops, AnUndecidedCopyIsLeftOnTheDiskForTheSuccessorToClaim) {
   put_more(1);
-  rig_.set_latency(0, 1h);
-  rig_.set_latency(1, 1h);
-  rig_.request(rig_.reserve(key(++last_), kSize).value());
-  rig_.pass(100ms);
+  put_one_undecided();
   stop_both();
   ASSERT_TRUE(both_go(5s));
   expect_all_on_closed_disk(0);
@@ -199,6 +196,7 @@ TEST_F(HardStops, AShutdownOutlastsAPauseOfEveryDisk) {
 TEST_F(HardStops, WritesThatHaveFailedAreTriedAgain) {
   write_nothing_more();
   put_more(16);
+  put_one_undecided();
   rig_.drive(0).set_full(true);
   rig_.drive(1).set_full(true);
   stop_both();
