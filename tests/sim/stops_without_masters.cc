@@ -88,8 +88,8 @@ void Simulation::stop_without_disk_or_masters() {
   network_.heal();
   std::ranges::for_each(owners_, &OwnerProcess::start_if_dead);
   await([this] { return who_has_yet_to_stop(); });
-  end_late_drains();
   await([this] { return what_is_unhealed(); });
+  end_late_drains();
   oracle_.forbid_losses({});
 }
 
@@ -153,14 +153,15 @@ void Simulation::shut_down(OwnerProcess& owner) {
   owner.lose_power();
 }
 
-// Null if nobody takes the value, as when the others share the leaver's machine.
+// Null if nobody takes the value, or if the leaver, which may be silent, is replaced first.
 OwnerProcess* Simulation::replace_holder(const OwnerProcess& holder, const OwnerProcess& leaver) {
   operator_.order(protocol::Action::kDrainOwner, holder.name());
   OwnerProcess* successor = nullptr;
   const auto is_replaced = [&] {
     oracle_.for_each_record([&](const protocol::Record& record) {
       OwnerProcess* other = running_as(other_holder(record, leaver));
-      successor = other != &holder ? other : nullptr;
+      const bool is_leavers = protocol::names(record.holders, leaver.incarnation());
+      successor = is_leavers && other != &holder ? other : nullptr;
     });
     return successor != nullptr;
   };
