@@ -66,3 +66,5 @@ word was not caught. For a pin, only the loss of a disk is an excuse now.
   along. It cannot know, so it leaves its pool with the keeper, and only a power-off then ends the value.
 - Owners without disks that are stuck together still make way for the oldest. That, and all else in the leaders'
   `Departures` and `DrainLine`, turned out to serve drains and not the negotiation.
+- We had reckoned with 130 lines fewer, and the code is about 100 longer. Receipts and named stages took more than the
+  negotiation gave back.
