@@ -53,10 +53,10 @@ if(POOLKV_SABOTAGE)
   sim_catches("--disks --kept-pools --seeds 2000"
     write-undecided read-back-for-others keep-receipts end-receipts-at-fence
     end-receipts-off-record record-before-word trust-only-disks)
-  sim_catches("--disks --seeds 5000"
+  sim_catches("--disks --kept-pools --seeds 5000"
     retain-formers await-sync prove-inherited-rows await-every-place retain-for-pins
     retain-until-told claim-former-rows inherit-as-former fall-back-to-formers)
-  sim_catches("--disks --upgrade --seeds 2000" write-pins-ahead keep-pins-on-disks)
+  sim_catches("--disks --kept-pools --upgrade --seeds 2000" write-pins-ahead keep-pins-on-disks)
   sim_catches("--disks --backups --seeds 500"
     doubt-unclosed-disk doubt-old-disk keep-doubt)
   sim_catches("--disks --clears --seeds 500" clear-on-disk)

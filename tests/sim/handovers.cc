@@ -41,9 +41,10 @@ void Simulation::cut_the_power_amid_moves(Format format) {
     }
   }
   set_traffic(false);
+  network_.set_roughness(0, 0);
+  await([this] { return who_has_missed_its_release(); });
 
   world_.log("the power fails amid moves");
-  network_.set_roughness(0, 0);
   for (OwnerProcess& owner : owners_) {
     owner.lose_power();
     if (owner.drive() != nullptr) {
@@ -134,6 +135,20 @@ void Simulation::require_durable(const std::map<WriteId, Durable>& floors) {
       world_.require(false, "a move has left " + to_hex(record.value.key) + " on fewer disks");
     }
   });
+}
+
+std::string Simulation::who_has_missed_its_release() {
+  for (OwnerProcess& owner : owners_) {
+    for (const owner::DiskCopy& copy : owner.core().copies().disk().by_row()) {
+      const Digest& key = copy.row.value.key;
+      const master::ShardState& state = oracle_.state_of(shard_of(key, settings_.shards));
+      if (copy.stage == owner::DiskStage::kFormer &&
+          !state.handovers().is_former(key, owner.incarnation())) {
+        return owner.name() + " has missed its release as a former holder";
+      }
+    }
+  }
+  return "";
 }
 
 // In a fleet that has healed, that is only for a pin whose new holder has no disk with room for it.

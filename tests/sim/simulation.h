@@ -122,6 +122,7 @@ class Simulation {
   void begin_moves(bool are_writes_held);
   void disturb_moves();
   void require_durable(const std::map<WriteId, Durable>& floors);
+  std::string who_has_missed_its_release();
   bool may_stay_former(const OwnerProcess& owner, const protocol::Value& value);
 
   // power_cuts.cc
