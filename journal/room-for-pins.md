@@ -48,7 +48,8 @@ burst, beside a dead owner, and after deletes.
 What it costs:
 
 - A holder's last pin may end beyond its allowance, or a value that is larger than a share would never fit.
-- A burst that uses up some owners' shares is refused until the next heartbeat. An owner has no limit until its first.
+- If a burst of pins or of repairs uses up most owners' shares, new pins are refused until the next heartbeat. That was
+  seen at two thirds of the limit, in pools of 4 MiB. An owner has no limit until its first allowance.
 - A silent owner's pins do not count, since repair brings them to the others. New pins can take their place during a
   restart.
 - To overwrite a pin needs room for both values, as under a quota.

@@ -7,6 +7,8 @@
 namespace poolkv {
 namespace {
 
+using protocol::WriteOutcome;
+
 class DeparturesTest : public testing::Test {
  protected:
   static constexpr uint32_t kSize = 32 * kKiB;
@@ -14,13 +16,19 @@ class DeparturesTest : public testing::Test {
   explicit DeparturesTest(size_t hosts = 3, size_t spares = 0)
       : hosts_(hosts), rig_(hosts + spares) {}
 
+  WriteOutcome put(uint64_t number, bool pin) {
+    protocol::Commit request = rig_.reserve({number << 54, number}, kSize).value();
+    request.pin = pin;
+    return std::get<protocol::WriteDone>(rig_.call(0, request).value()).outcomes.at(0);
+  }
+
   // Until the pools have this share between them.
   void fill(double share, bool pin = false) {
     for (uint64_t number = 1; 2.0 * number * kSize < share * hosts_ * Rig::kPoolBytes; ++number) {
-      protocol::Commit request = rig_.reserve({number << 54, number}, kSize).value();
-      request.pin = pin;
-      const auto done = std::get<protocol::WriteDone>(rig_.call(0, request).value());
-      ASSERT_NE(done.outcomes.at(0), protocol::WriteOutcome::kNoRoomForPins);
+      if (put(number, pin) == WriteOutcome::kNoRoomForPins) {
+        rig_.pass(1s);  // Pins that are rebalanced use allowances up, until the next heartbeat.
+        ASSERT_EQ(put(number, pin), WriteOutcome::kApplied);
+      }
       rig_.pass(50ms);
     }
     rig_.pass(1s);
