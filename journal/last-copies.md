@@ -42,5 +42,8 @@ pins.
 `--fresh` still drops a *kept pool* at once, because the host lacks the memory for two pools while it asks. So it ends
 last copies that are only in memory.
 
+A holder that has died counts as live for 1.5 s, also after the masters have restarted. Its disk is still awaited, and is
+guarded in turn.
+
 An unusable or blank disk needs no guard. Its owner registers as an heir, and the predecessors stay awaited until
 [no shard owes them anything](room-for-pins.md).

@@ -9,7 +9,7 @@ from disk_shim import DiskShim
 from roll_calls import assert_none_elects, awaited, excuse
 
 import poolkv
-from harness import PATIENCE, Cluster, payload, wait_until
+from harness import PATIENCE, Cluster, Node, metric, payload, wait_until
 from reboots import (
     Start,
     await_call_for_order,
@@ -50,6 +50,17 @@ def lose_witness_records(fleet: Cluster) -> None:
         file.unlink()
 
 
+def force_in(fleet: Cluster, owner: Node) -> None:
+    """The first to ask may join by itself, while the backup takes the other holder for live."""
+    waits = "waiting to join"
+    wait_until(
+        lambda: waits in owner.log() or metric(owner, 'disk_state{state="working"}'),
+        "the masters have judged it",
+    )
+    if waits in owner.log():
+        fleet.tool("remove", "--force", owner.name)
+
+
 @pytest.fixture
 def fleet(start_cluster: Start) -> Cluster:
     """Every node has a backup from before a value was deleted, and another overwritten."""
@@ -78,7 +89,7 @@ def test_disks_that_were_closed_keep_a_backup_of_the_masters_from_electing(fleet
         owner.restart()  # With --fresh, which drops the objection.
     wait_until(master.is_ready, "the backup passes its roll call")
     for owner in fleet.owners:
-        fleet.tool("remove", "--force", owner.name)  # Only now are the disks erased.
+        force_in(fleet, owner)
     assert contents(fleet.owners[0], KEYS) == dict.fromkeys(KEYS)
 
 
