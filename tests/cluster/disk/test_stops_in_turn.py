@@ -8,15 +8,17 @@ from reboots import Start, boot, contents, shut_down, start_with_disks
 SIZE = 256 * KIB
 
 
-def stock(fleet: Cluster, pins: int, others: int) -> dict[str, bytes | None]:
-    """Returns the values that the disks had room for."""
-    stores = fleet.connect_to_all()
+def stock(fleet: Cluster, pins: int, others: int, spares: int = 0) -> dict[str, bytes | None]:
+    """Returns the values that the disks had room for. Spare owners only raise the limit of pins."""
+    stores = fleet.connect_to_all()[: len(fleet.owners) - spares]
     keys = [f"{number}" for number in range(pins + others)]
 
     def written() -> float:
         return sum(metric(owner, "disk_written_bytes_total") for owner in fleet.owners)
 
     for number, key in enumerate(keys):
+        for _ in range(spares if number == pins else 0):
+            fleet.retire_last_owner()
         put_eventually(stores[number % len(stores)], key, payload(key, SIZE), pin=number < pins)
         if number % 4 == 3:
             wait_until(lambda: written() >= 2 * SIZE * (number + 1), "they are written")  # noqa: B023
@@ -29,8 +31,8 @@ def missing(fleet: Cluster, values: dict[str, bytes | None]) -> list[str]:
 
 
 def test_a_rolling_reboot_evicts_nothing_from_nearly_full_disks(start_cluster: Start) -> None:
-    fleet = start_with_disks(start_cluster, "128MiB", owners=3)
-    values = stock(fleet, pins=108, others=615)
+    fleet = start_with_disks(start_cluster, "128MiB", owners=4)
+    values = stock(fleet, pins=108, others=615, spares=1)
     for owner in fleet.owners:
         shut_down([owner])
         boot([owner])
