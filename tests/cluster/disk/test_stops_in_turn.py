@@ -1,5 +1,7 @@
 """Bug K3: an owner that stops keeps its pins on its disk, so nothing is evicted for spare ones."""
 
+import time
+
 import pytest
 
 from harness import KIB, Cluster, metric, payload, put_eventually, wait_until
@@ -22,6 +24,14 @@ def stock(fleet: Cluster, pins: int, others: int, spares: int = 0) -> dict[str, 
         put_eventually(stores[number % len(stores)], key, payload(key, SIZE), pin=number < pins)
         if number % 4 == 3:
             wait_until(lambda: written() >= 2 * SIZE * (number + 1), "they are written")  # noqa: B023
+
+    def is_settled() -> bool:
+        before = stores[0].contains_many(keys)
+        time.sleep(1)
+        return before == stores[0].contains_many(keys)
+
+    if spares:  # The pins are then uneven, so one disk may be full, and evict for the last puts.
+        wait_until(is_settled, "the evictions are over")
     kept = zip(keys, stores[0].contains_many(keys), strict=True)
     return {key: payload(key, SIZE) for key, is_kept in kept if is_kept}
 
