@@ -32,4 +32,4 @@ An owner cannot tell a keeper that it looks for in the wrong place from a boot. 
 
 Another fleet at the same addresses is a new founding, which owners must follow. Another fleet at other addresses is a mistake. A hash of `masters`, in the table's last words, tells the two apart.
 
-**Not covered:** a `socket` in another folder, or one that changes with the name or the port. The package's unit can write only one folder for sockets. A pool that 0.3 has left has neither the link nor the hash, until a newer owner has run with it.
+**Not covered:** a `socket` in another folder, or one that changes with the name or the port. The package's unit can write only one folder for sockets. That is [bug 977](bugs/977-a-socket-in-another-folder.md). A pool that 0.3 has left has neither the link nor the hash, and [is guarded otherwise](bugs/975-976-settings-at-an-upgrade.md).

@@ -33,6 +33,9 @@ struct WorkerNote {
   uint32_t slots = 0;
 };
 
+// No hash of --masters is so large. It stands for those that an earlier release has not noted.
+constexpr uint64_t kUnknownMasters = UINT64_MAX;
+
 constexpr ParcelId kPoolParcel{1};
 constexpr uint64_t kFirstSegmentParcel = uint64_t{1} << 32;
 constexpr uint64_t kFirstWorkerParcel = uint64_t{2} << 32;
@@ -90,17 +93,15 @@ std::optional<PoolNote> pool_note_in(const keeper::Deposit& deposit) {
 }
 
 // A new pool would end the wait for one that a changed --socket or --keeper has left behind.
-Result<> check_former_keeper(const Options& options) {
-  const std::string path = former_keeper_socket(options);
-  if (path.empty()) {
-    return {};
-  }
-  const Result<keeper::Deposit> deposit = keeper::Deposit::open(path);
-  if (!deposit) {
-    return deposit.error();
-  }
-  if (const auto note = pool_note_in(*deposit); note && note->owner == options.daemon.name) {
-    return refusal("is with the keeper at " + path, "--keeper " + path);
+Result<> check_former_keepers(const Options& options, bool has_keeper) {
+  for (const std::string& path : former_keeper_sockets(options, has_keeper)) {
+    const Result<keeper::Deposit> deposit = keeper::Deposit::open(path);
+    if (!deposit) {
+      return deposit.error();
+    }
+    if (const auto note = pool_note_in(*deposit); note && note->owner == options.daemon.name) {
+      return refusal("is with the keeper at " + path, "--keeper " + path);
+    }
   }
   return {};
 }
@@ -123,8 +124,8 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options));
   const bool is_offered = !kept->deposit_.parcels().empty();
   if (!options.fresh) {
-    const Result<> suits =
-        is_offered ? kept->open_table_file(options.pool_bytes) : check_former_keeper(options);
+    const Result<> suits = is_offered ? kept->open_table_file(options.pool_bytes)
+                                      : check_former_keepers(options, kept->deposit_.has_keeper());
     if (!suits) {
       return suits.error();
     }
@@ -226,6 +227,9 @@ Result<> KeptPool::take_over(const Options& options) {
       return put;
     }
     table_.grow_pool(bytes);
+  }
+  if (last_words().joined_through == 0 && !table_.found().empty()) {
+    last_words().joined_through = kUnknownMasters;
   }
   last_words().index_is_void = false;
   spdlog::info("took over the kept pool, with {} blocks and {} former workers",

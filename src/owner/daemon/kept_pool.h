@@ -34,8 +34,8 @@ class KeptPool {
   bool is_kept() const;  // By a keeper that a successor could find.
 
   void note_joined() { last_words().joined_through = masters_; }
-  // Whether --masters has changed since a run last joined the fleet. If so, another fleet that
-  // answers there has not taken the place of the pool's.
+  // Whether --masters may have changed since a run last joined the fleet. If so, another fleet that
+  // answers there need not have taken the place of the pool's.
   bool has_other_masters() const;
 
   // For an owner that will not run its core again. Its successor then need not wait for the index's

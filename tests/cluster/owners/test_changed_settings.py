@@ -4,15 +4,28 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import KIB, MIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, contents
+from released import RELEASED_BIN, use_programs
 
 PINS = {f"{number}": payload(number, 128 * KIB) for number in range(32)}
 
 
+left_by_either_release = pytest.mark.parametrize(
+    "fleet", [BIN, RELEASED_BIN], indirect=True, ids=["newest", "0.3"]
+)
+
+
 @pytest.fixture
-def fleet(start_cluster: Start) -> Cluster:
-    started = start_cluster(masters=1, owners=3, pool_mib=32, flags=("--shards", 2))
+def fleet(start_cluster: Start, request: pytest.FixtureRequest) -> Cluster:
+    """Whichever release it runs, its owners restart as the newest."""
+    programs = getattr(request, "param", BIN)
+    started = start_cluster(
+        masters=1, owners=3, pool_mib=32, flags=("--shards", 2), programs=programs
+    )
+    for owner in started.owners:
+        use_programs(owner, BIN)
     wait_until(lambda: all(metric(each, "pool_kept") for each in started.owners), "pools are kept")
     with started.owners[0].connect() as store:
         for key, value in PINS.items():
@@ -81,11 +94,33 @@ def test_another_name_is_refused(fleet: Cluster) -> None:
     check_refusals(fleet, "is that of the owner o")
 
 
+@left_by_either_release
 def test_a_socket_that_leaves_the_keeper_behind_is_refused(fleet: Cluster) -> None:
     restart_together(fleet, lambda owner: owner.argv_with("--socket", f"{owner.socket}2"))
     check_refusals(fleet, "is with the keeper at")
 
 
+@left_by_either_release
+def test_so_is_a_keeper_that_is_not_there(fleet: Cluster) -> None:
+    restart_together(fleet, lambda owner: [*owner.argv, "--keeper", f"{owner.socket}.none"])
+    check_refusals(fleet, "is with the keeper at")
+
+
+@known_bug(977)
+def test_a_socket_in_another_folder_loses_nothing(fleet: Cluster) -> None:
+    (folder := fleet.dir / "other").mkdir()
+    restart_together(fleet, lambda owner: owner.argv_with("--socket", folder / owner.name))
+    for owner in fleet.owners:
+        wait_until(lambda owner=owner: owner.is_ready() or not owner.is_running(), "it has decided")
+    for owner in fleet.owners:
+        owner.crash() if owner.is_running() else owner.exit_status()
+        owner.restart()
+    found = contents(fleet.owners[0], PINS)
+    with promise():
+        assert found == PINS
+
+
+@left_by_either_release
 def test_another_fleets_masters_are_refused(fleet: Cluster, start_cluster: Start) -> None:
     (stranger,) = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32).owners
 
