@@ -18,7 +18,7 @@ A copy that was damaged in memory and written at a shutdown has a good hash. So 
 **Meanwhile.** To withhold at the leader would need every path that grants: lookups in lanes, quorum reads, claims and audits. So the owner withholds, where a read takes a record, and never shows such a copy in its index.
 It also moves none, since the copy that would go may be the right one. A copy that was whole before its CRC came is verified by every view, whatever the owner's trust in its memory.
 
-**The cost** is that a read needs all holders, until a silent one is back, replaced or removed. Before format 13 nothing can be committed, so there the values are served as 0.3 serves them.
+**The cost** is that a read needs all holders, until a silent one is back or removed. At first repair could replace it, which was [bug 978](bugs/978-a-repair-before-the-comparison.md). Before format 13 nothing can be committed, so there the values are served as 0.3 serves them.
 
 **Zero.** It stood for a missing CRC. One value in four billion really has it, which is one new put in four hours at full rate, and it would have been withheld for ever. So a checksum has a flag for that.
 

@@ -16,6 +16,8 @@ from harness import PATIENCE, ROOT, Cluster, metric, output_of, payload, read, w
 from reboots import Start, shut_down
 from released import RELEASE_0_2, RELEASED_BIN, use_programs, with_client
 
+LONGER_THAN_REPAIR_WAITS = 20  # Seconds, for an owner that has crashed.
+
 MISPLACES = """
 import sys, types, poolkv
 from harness import address_of, back_door
@@ -28,10 +30,15 @@ with view, back_door(owner, address_of(view)) as write:
 
 
 def start_old_fleet(
-    start_cluster: Start, owners: int, *more: str, trust: str = "no", value: bytes = RIGHT
+    start_cluster: Start,
+    owners: int,
+    *more: str,
+    trust: str = "no",
+    value: bytes = RIGHT,
+    replicas: int = 0,
 ) -> Cluster:
     flags = ("--shards", 2, f"--owner-flags=--trust-memory {trust} --scrub-rate 0", *more)
-    shape = {"masters": 1, "owners": owners, "replicas": owners, "pool_mib": 32}
+    shape = {"masters": 1, "owners": owners, "replicas": replicas or owners, "pool_mib": 32}
     fleet = start_cluster(**shape, flags=flags, programs=RELEASE_0_2 / "bin")
     wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
     if more:
@@ -100,6 +107,35 @@ def test_copies_that_disagree_are_a_reported_loss_and_never_served(
     await_second_crcs(fleet)
 
 
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_no_repair_takes_the_place_of_a_holder_that_is_late(
+    start_cluster: Start, comes_back: bool
+) -> None:
+    """Bug 978: the repair would copy the bad bytes, and both holders would then agree."""
+    fleet = start_old_fleet(start_cluster, owners=3, replicas=2)
+    placement = "where", "key", "--socket", fleet.owners[0].socket
+    holders = output_of(str(RELEASE_0_2 / "bin/poolkv"), *placement).decode()
+    (late,) = (owner for owner in fleet.owners[1:] if owner.name in holders)
+    if comes_back:
+        misplace_under_0_2(fleet)
+    others = [owner for owner in fleet.owners if owner is not late]
+    for owner in others:
+        owner.stop_for_restart()
+    shut_down(fleet.masters)
+    late.crash()
+    start_as_new(fleet.masters + others)
+
+    store = fleet.connect(0)
+    with pytest.raises(poolkv.Retry):
+        store.get("key", timeout=LONGER_THAN_REPAIR_WAITS)
+    if comes_back:
+        start_as_new([late])
+    else:
+        fleet.tool("remove", late.name)
+    assert read(store, "key") == (None if comes_back else RIGHT)
+    fleet.tool("wait")
+
+
 @pytest.mark.parametrize("owners", [1, 2])
 @pytest.mark.parametrize("trust", ["no", "yes"])
 def test_a_disk_has_the_right_bytes_of_a_copy_in_memory(
@@ -121,6 +157,7 @@ def test_a_value_whose_second_crc_is_zero_is_served(start_cluster: Start) -> Non
     fleet = start_old_fleet(start_cluster, owners=2, value=value)
     upgrade(fleet)
     assert read(fleet.connect(1), "key") == value
+    fleet.tool("wait")
     fleet.connect(0).put("new", value, timeout=PATIENCE)
     assert read(fleet.connect(1), "new") == value
     await_second_crcs(fleet)
