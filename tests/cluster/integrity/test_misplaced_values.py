@@ -108,5 +108,6 @@ def test_an_older_client_gets_the_other_holders_copy(start_cluster, way):
     cluster.connect(0).put("key", RIGHT, timeout=PATIENCE)
     misplace(cluster)
     command = sys.executable, "-c", READER, cluster.owners[0].socket, way
-    is_right = run(command, stdout=PIPE, env=with_client("0.3"), check=True).stdout == RIGHT
+    done = run(command, stdout=PIPE, env=with_client("0.3"), check=True, timeout=PATIENCE)
+    is_right = done.stdout == RIGHT
     assert is_right

@@ -3,12 +3,13 @@
 import os
 import shutil
 from functools import partial
+from itertools import product
 
 import pytest
 
 from harness import BIN, output_of, wait_until
 from reboots import Start, boot, shut_down, start_with_disks
-from released import RELEASED_BIN, use_programs
+from released import RELEASE_0_2, RELEASED_BIN, use_programs
 
 
 @pytest.mark.parametrize("who_remembers", ["the root", "the owners"])
@@ -38,6 +39,35 @@ def test_an_upgraded_fleet_starts_though_owners_have_former_disks(
     if who_remembers == "the root":
         for owner in fleet.owners:
             owner.argv += ["--state-dir", str(fleet.dir / "empty")]
+    boot(nodes)
+
+    wait_until(master.is_ready, "the master serves", 20)
+
+
+def test_so_does_one_that_release_0_2_has_founded_anew(start_cluster: Start) -> None:
+    """Unlike 0.3, that release has noted the former fleet nowhere."""
+    fleet = start_with_disks(partial(start_cluster, programs=RELEASE_0_2 / "bin"), "64MiB")
+    master = fleet.masters[0]
+    nodes = [master, *fleet.owners]
+    shut_down(fleet.owners)
+    shut_down([master])
+    shutil.rmtree(master.data_dir)
+    output_of(*master.argv, "--format")
+    boot(nodes)
+    wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they have joined")
+    for programs, node in product([RELEASED_BIN, BIN], nodes):
+        use_programs(node, programs)
+        shut_down([node])
+        node.restart()
+        wait_until(node.is_ready, "it is back")
+    for owner in fleet.owners:
+        fleet.tool("wait", owner.name)
+    fleet.tool("upgrade", "finish")
+
+    shut_down(fleet.owners)
+    shut_down([master])
+    for owner in fleet.owners:
+        owner.argv += ["--state-dir", str(fleet.dir / "empty")]
     boot(nodes)
 
     wait_until(master.is_ready, "the master serves", 20)

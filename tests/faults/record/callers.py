@@ -107,7 +107,9 @@ class Awaited(Caller):
         """Slots that arrays refer to cannot be awaited, and stay fit for a commit that blocks."""
         try:
             return self._make("commit_many", slots, **options)
-        except poolkv.InvalidArgument:
+        except poolkv.InvalidArgument as error:
+            if "still refers to this slot" not in str(error):
+                raise
             return self._client.commit_many(slots, **options)
 
     def _make(self, call: str, *arguments, **options):
