@@ -27,7 +27,7 @@ uint64_t pages_held_by(const owner::Copies& copies) {
 // Unless they are all roomy, a disk may be smaller than its pool, or missing.
 void Simulation::give_disk(OwnerProcess& owner) {
   if (has_roomy_disks_ || &owner == &owners_.front() || world_.chance(0.8)) {
-    owner.add_drive(((has_roomy_disks_ ? 500 : 32) + world_.random.below(400)) * kKiB);
+    owner.add_drive(least_disk_bytes_ + world_.random.below(400) * kKiB);
   }
 }
 

@@ -135,7 +135,8 @@ class Campaign {
                                 .founded_in = options_.upgrade ? kOldestPeerFormat : kNewestFormat,
                                 .keeps_pools = options_.kept_pools,
                                 .has_disks = options_.disks,
-                                .has_zones = options_.zones};
+                                .has_zones = options_.zones,
+                                .has_quotas = options_.quotas};
     Simulation simulation(seed, options_.verbose, kind);
     const World& world = play(simulation);
     std::string failure = world.failure();

@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kTimeToHeal = 40s;
 constexpr Duration kTimeToGiveWay = 5s;
+// Those of quotas.cc, with an eighth to spare. A disk bounds what its owner holds, so one that is
+// smaller than a quota cannot keep it.
+constexpr uint64_t kRoomForQuotas = 112 * kKiB;
 
 protocol::Settings draw_settings(World& world, bool outlives_any_minority) {
   return {.replicas = static_cast<uint8_t>(world.chance(0.7) ? 2 : 1 + world.random.below(3)),
@@ -63,6 +66,11 @@ Simulation::Simulation(uint64_t seed, bool verbose, const Kind& kind)
   cluster_.keeps_pools = kind.keeps_pools;
   cluster_.has_disks = kind.has_disks;
   has_roomy_disks_ = kind.has_disks && world_.chance(0.5);
+  if (has_roomy_disks_) {
+    least_disk_bytes_ = 500 * kKiB;
+  } else if (kind.has_quotas) {
+    least_disk_bytes_ = kRoomForQuotas;
+  }
   // Some of these fleets stay under one leader, and the others outgrow it as their owners join.
   cluster_.spread_from = seed % 4 == 0 ? 4 + world_.random.below(3) : 0;
   if (kind.is_for_backups) {

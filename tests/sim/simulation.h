@@ -13,6 +13,7 @@ class Simulation {
     bool keeps_pools = false;
     bool has_disks = false;
     bool has_zones = false;
+    bool has_quotas = false;
   };
 
   Simulation(uint64_t seed, bool verbose, const Kind& kind);
@@ -177,6 +178,7 @@ class Simulation {
   std::deque<MasterProcess> masters_;
   std::deque<OwnerProcess> owners_;
   bool has_roomy_disks_ = false;
+  uint64_t least_disk_bytes_ = 32 * kKiB;
   Worker::Keys keys_;
   std::deque<Worker> workers_;
   std::deque<Worker> readers_;  // Those that make an overload.

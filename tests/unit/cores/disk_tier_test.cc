@@ -62,6 +62,18 @@ class DiskTier : public testing::Test {
     rig_.pass(50ms);
   }
 
+  void use(const std::string& name) {
+    rig_.owner(0).on_worker_gone(WorkerId{1}, rig_.now());
+    rig_.call(0, protocol::OpenNamespace{{}, rig_.now() + 5s, name});
+  }
+
+  void use_with_quota(const std::string& name, uint64_t values) {
+    use(name);
+    protocol::Order order{protocol::Action::kSetQuotas, name};
+    order.quota_change = protocol::QuotaChange{.sets_quota = true, .quota = values * kSize};
+    rig_.give(order);
+  }
+
   void fail_over() {
     rig_.machine(kShard).follow();
     rig_.machine(kShard).lead(Term{3}, rig_.now());
@@ -661,22 +673,44 @@ TEST_F(ADiskSmallerThanItsPool, BoundsNothingOnceItHasFailed) {
   EXPECT_EQ(count_readable(), last_);
 }
 
+class AnUnwrittenFlood : public ADiskSmallerThanItsPool {
+ protected:
+  static constexpr uint64_t kCalm = 8;
+
+  // Of the values that a calm tenant has put before. Only the flood's first value gets a row.
+  uint64_t count_spared(uint64_t calm_quota, uint32_t last_size) {
+    use_with_quota("calm", calm_quota);
+    put_more(kCalm);
+    use_with_quota("flood", 1);
+    rig_.owner(0).set_disk_write_limit(1);
+    rig_.owner(1).set_disk_write_limit(1);
+    put_more(kFit - kCalm - 4);
+    rig_.pass(1s);
+    for (int count = 0; count < 8; ++count) {
+      rig_.call(0, rig_.reserve(key(++last_), last_size).value());
+      rig_.pass(300ms);
+    }
+    last_ = kCalm;
+    return count_readable();
+  }
+};
+
+TEST_F(AnUnwrittenFlood, GoesFirstWhileItsOnlyRowIsBeingEvicted) {
+  EXPECT_EQ(count_spared(2 * kCalm, 8 * kSize), kCalm);
+}
+
+TEST_F(AnUnwrittenFlood, GoesBeforeOlderRowsThatAreLessFarOverTheirQuota) {
+  EXPECT_EQ(count_spared(kCalm - 1, kSize), kCalm);
+}
+
 class DiskTierWithAQuota : public DiskTier {
  protected:
   static constexpr uint64_t kQuota = kInAPool / 2;
 
   // Its values then take three times the pool, since the disk has room for them.
   void SetUp() override {
-    use("tenant");
-    protocol::Order order{protocol::Action::kSetQuotas, "tenant"};
-    order.quota_change = protocol::QuotaChange{.sets_quota = true, .quota = kQuota * kSize};
-    rig_.give(order);
+    use_with_quota("tenant", kQuota);
     put_more(3 * kInAPool);
-  }
-
-  void use(const std::string& name) {
-    rig_.owner(0).on_worker_gone(WorkerId{1}, rig_.now());
-    rig_.call(0, protocol::OpenNamespace{{}, rig_.now() + 5s, name});
   }
 };
 
