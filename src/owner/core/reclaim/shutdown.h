@@ -73,6 +73,7 @@ class Shutdown {
   void close();
 
   bool is_disk_ready() const { return is_written_ && disk_.outlives_run(); }
+  bool may_turn_back_to_disk() const;
   bool have_pins_moved() const;
   bool can_values_move() const;
 
