@@ -144,6 +144,7 @@ enum class Safeguard {
   kClaimFormerRows,     // and a former holder asks again in each epoch.
   kInheritAsFormer,     // Its heir becomes one,
   kFallBackToFormers,   // and either takes the place of holders that are all gone.
+  kReinstateFormers,    // One that runs also takes the place of a disk that cannot be read.
   kWritePinsAhead,      // Before format 13, a pin is durable on its new holder's disk before Adopt,
   kKeepPinsOnDisks,     // and its last copy on a disk moves only to another.
   // Which copies count.
@@ -195,7 +196,8 @@ enum class Safeguard {
   kEndReceiptsOffRecord,  // or is off the record.
   kKeepReceipts,          // It lasts as long as the pool.
   kRecordBeforeWord,      // An heir with a receipt gives no word before it has the record.
-  kTrustOnlyDisks,        // On a record that may be old, only a holder with a sound disk counts.
+  kAwaitFarewell,   // Without a lease, a receipt counts only if the masters have stopped in order.
+  kTrustOnlyDisks,  // On a record that may be old, only a holder with a sound disk counts.
   // Last copies. Short of force, the root gives up none
   kGuardRemovals,      // for an order,
   kGuardLeftDisks,     // or for a successor that leaves a disk behind,

@@ -52,7 +52,7 @@ if(POOLKV_SABOTAGE)
     outwait-silent-disks end-only-mismatches write-out-before-going move-pins-at-shutdown)
   sim_catches("--disks --kept-pools --seeds 2000"
     write-undecided read-back-for-others keep-receipts end-receipts-at-fence
-    end-receipts-off-record record-before-word trust-only-disks)
+    end-receipts-off-record record-before-word trust-only-disks await-farewell)
   sim_catches("--disks --kept-pools --seeds 5000"
     retain-formers await-sync prove-inherited-rows await-every-place retain-for-pins
     retain-until-told claim-former-rows inherit-as-former fall-back-to-formers)

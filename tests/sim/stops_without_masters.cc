@@ -23,11 +23,13 @@ void tell_to_stop(OwnerProcess& owner) {
 
 // What has become of the other holder by the time that an owner without a disk stops.
 enum class Simulation::Partner : uint8_t {
-  kClosed,     // It has shut down. A row of its may have rotted before.
-  kEmptied,    // It has shut down, and come back with an empty disk.
-  kReplaced,   // It has shut down and been replaced, and its successor is lost.
-  kDismissed,  // It has no disk. It has been replaced unawares, and its successor is lost.
-  kOutlived,   // It has been replaced unawares and shut down, and its successor stops too.
+  kClosed,       // It has shut down. A row of its may have rotted before.
+  kEmptied,      // It has shut down, and come back with an empty disk.
+  kReplaced,     // It has shut down and been replaced, and its successor is lost.
+  kDismissed,    // It has no disk. It has been replaced unawares, and its successor is lost.
+  kOutlived,     // It has been replaced unawares and shut down, and its successor stops too.
+  kLostUnheard,  // It has shut down, and its disk is lost. In this story alone no master says
+                 // farewell.
 };
 
 // Amid puts, whose ends their holders never hear of.
@@ -53,7 +55,7 @@ void Simulation::shut_down_all_without_masters() {
 
 // The value must outlast the stop. And if the closed disk has it, the stop must end.
 void Simulation::stop_without_disk_or_masters() {
-  const auto story = static_cast<Partner>(world_.random.below(5));
+  const auto story = static_cast<Partner>(world_.random.below(6));
   world_.log("an owner stops without disk or masters, in story " + std::to_string(raw(story)));
   OwnerProcess& leaver = owners_.front();
   for (OwnerProcess& owner : owners_) {
@@ -105,7 +107,7 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
         partner.drive()->flip_a_bit();
       }
       shut_down(partner);
-      cut_from_masters(leaver);
+      see_masters_stop(leaver);
       break;
     case Partner::kEmptied:
       shut_down(partner);
@@ -115,15 +117,15 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
       partner.drive()->replace({});
       partner.start();
       await([&] { return leaver.core().fleet().is_fenced(second) ? "" : "a fence is unheard"; });
-      cut_from_masters(leaver);
+      see_masters_stop(leaver);
       break;
     case Partner::kReplaced:
       shut_down(partner);
       successor = replace_holder(partner, leaver);
-      cut_from_masters(leaver);
+      see_masters_stop(leaver);
       break;
     case Partner::kDismissed:
-      cut_from_masters(leaver);
+      see_masters_stop(leaver);
       cut_from_masters(partner);
       successor = replace_holder(partner, leaver);
       break;
@@ -133,10 +135,16 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
           start_without_disk(owner);
         }
       }
-      cut_from_masters(leaver);
+      see_masters_stop(leaver);
       cut_from_masters(partner);
       successor = replace_holder(partner, leaver);
       shut_down(partner);
+      break;
+    case Partner::kLostUnheard:
+      shut_down(partner);
+      world_.run_for(5s);  // So that no earlier farewell explains the silence.
+      cut_from_masters(leaver);
+      partner.drive()->replace({});
       break;
   }
   return successor;
@@ -176,6 +184,17 @@ void Simulation::cut_from_masters(const OwnerProcess& owner) {
   }
 }
 
+// They go on for the others, as if they had come back at once.
+void Simulation::see_masters_stop(OwnerProcess& owner) {
+  const protocol::FromMaster farewell = protocol::Farewell{};
+  const LinkId link = owner.core().links().last_leader(kRootGroup);
+  world_.require(
+      link == LinkId{} || owner.core().on_master_batch(
+                              link, encode(farewell, protocol::Farewell::kSince), owner.clock()),
+      "a farewell is refused");
+  cut_from_masters(owner);
+}
+
 void Simulation::start_without_disk(OwnerProcess& owner) {
   owner.kill_with_pool();
   owner.drive()->faults = {.is_unusable = true};
@@ -210,7 +229,7 @@ void Simulation::claim_and_miss_the_answer(OwnerProcess& owner) {
                  protocol::names(record.holders, owner.incarnation());
     });
   }
-  cut_from_masters(owner);
+  see_masters_stop(owner);
 }
 
 // One that goes takes its pool along.

@@ -130,7 +130,7 @@ void Daemon::stop_when_drained() {
   if (is_on_old_records) {
     spdlog::warn("stopping without the masters: as last heard, other disks have what is left");
     if (is_pool_kept_) {
-      exit_and_keep_pool();  // It may only be cut off, and one of those disks may have been lost.
+      exit_and_keep_pool();  // One of those disks may have been lost since.
     }
   } else if (is_shutting_down) {
     spdlog::info("stopping: the disk has what is left, for the next start");

@@ -1,5 +1,8 @@
 """An owner whose value has moved keeps its row until the new holder's disk has one."""
 
+import os
+import shutil
+import signal
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -9,6 +12,7 @@ import pytest
 from disk_shim import DiskShim
 
 from harness import KIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, shut_down
 
 VALUES = {f"old {number}": payload(number, 64 * KIB) for number in range(40)}
@@ -118,3 +122,36 @@ def test_values_fall_back_if_their_new_holder_dies_before_it_has_synced(
         boot([former])
     fleet.tool("remove", successor.name, "--force")
     assert contents(former, VALUES) == VALUES
+
+
+@pytest.mark.parametrize("disk", ["unusable", "blank"])
+def test_pins_come_back_from_a_new_holder_that_boots_without_its_disk(
+    start_cluster: Start, disk: str
+) -> None:
+    """Bug 982."""
+    fleet = fill_the_first(start_cluster, pin=True)
+    former, successor = fleet.owners
+    with moved_and_unsynced(fleet):
+        cut_power(fleet, fleet.owners)
+    if disk == "blank":
+        shutil.rmtree(successor.disk)
+    else:
+        os.link(successor.disk / "poolkv.index", successor.disk / "link")  # No owner opens that.
+    boot(fleet.owners)
+    assert contents(former, VALUES) == VALUES
+
+
+@known_bug(983)
+def test_an_owner_without_a_disk_powers_off_after_a_former_holder(start_cluster: Start) -> None:
+    fleet = fill_the_first(start_cluster, pin=True)
+    former, diskless = fleet.owners
+    diskless.argv += ["--drain-timeout", "2s"]
+    start_without_disk(diskless)
+    shut_down([former])
+    await_move_to(fleet, diskless)
+    os.kill(diskless.pid, signal.SIGTERM)
+    try:
+        with promise():
+            wait_until(lambda: not diskless.is_running(), "it has gone", 25)
+    finally:
+        diskless.kill()

@@ -1,11 +1,14 @@
 """What an owner leaves behind if it stops while the masters are out of its reach."""
 
 import os
+import shutil
 import signal
 import time
 
-from harness import KIB, Cluster, metric, payload, put_eventually, wait_until
+from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from hosts import Hosts, masters_at
 from known_bugs import known_bug, promise
+from network import between, dropping
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 VALUES = {f"{number}": payload(number, 64 * KIB) for number in range(8)}
@@ -60,6 +63,34 @@ def test_one_that_goes_on_receipts_leaves_its_pool_with_the_keeper(start_cluster
     boot([*fleet.masters, bad])
     sound.restart([*sound.argv, "--fresh"])
     assert contents(bad, VALUES) == VALUES
+
+
+def test_one_that_is_only_cut_off_counts_on_no_closed_disk(hosts: Hosts) -> None:
+    """Bug 980."""
+    masters = masters_at("m0")
+
+    def start_owner(host: int, has_disk: bool) -> Node:
+        disk = ("--disk", hosts.dir / f"disk{host}", "--disk-size", "64MiB") if has_disk else ()
+        owner = hosts.start_owner(host, masters, *disk, "--drain-timeout", "2s", pool_mib=32)
+        wait_until(owner.is_ready, f"{owner.name} is ready")
+        return owner
+
+    hosts.found(masters, "--shards", 2)
+    cut_off, closed = start_owner(0, has_disk=False), start_owner(1, has_disk=True)
+    store = hosts.connect(cut_off)
+    for key, value in VALUES.items():
+        put_eventually(store, key, value)
+    spare = start_owner(2, has_disk=True)
+    shut_down([closed])
+
+    with dropping(*between(cut_off.address, masters["m0"])):
+        wait_until(lambda: not cut_off.is_ready(), "its leases have ended")
+        shutil.rmtree(closed.disk)
+        os.kill(cut_off.pid, signal.SIGTERM)
+        time.sleep(15)  # Until it would take a last resort.
+        assert cut_off.is_running()
+    assert cut_off.exit_status() == 0
+    assert contents(spare, VALUES) == VALUES
 
 
 @known_bug(940)

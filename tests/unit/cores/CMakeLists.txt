@@ -61,6 +61,8 @@ if(POOLKV_SABOTAGE)
                          record-before-word trust-only-disks)
   list(APPEND tests HardStops.AnUndecidedCopy* Receipts.Outlast* Receipts.EndWhenTheirHolderIsSucceeded
                     Receipts.EndWhenTheirHolderIsOff* Receipts.KeepAnHeir* Receipts.AreNotNeeded*)
+  list(APPEND safeguards await-farewell)
+  list(APPEND tests Receipts.DoNotCount*)
   list(APPEND safeguards write-in-laps)
   list(APPEND tests HardStops.WritesThatHaveFailed*)
   list(APPEND safeguards compare-holdings await-in-doubt)

@@ -34,6 +34,7 @@ class Receipts : public HardStops {
   // The heir has registered and checked its copies, and hears no answer to its claims.
   void restart_and_lose_masters() {
     rig_.hold_checks(true);
+    hear_farewell(0);
     rig_.restart(0, {});
     lose_masters(0);
     rig_.hold_checks(false);
@@ -49,6 +50,14 @@ TEST_F(Receipts, OutlastARestartWithoutMasters) {
   EXPECT_FALSE(goes(0, 30s)) << "they are a last resort";
   EXPECT_TRUE(goes_as_a_last_resort());
   EXPECT_TRUE(rig_.owner(0).shutdown().has_gone_on_old_records());
+}
+
+TEST_F(Receipts, DoNotCountForAnOwnerThatIsOnlyCutOff) {
+  shut_down_partner();
+  hear_farewell(0);
+  rig_.pass(5s);  // The other masters have gone on.
+  lose_masters(0);
+  EXPECT_FALSE(goes_as_a_last_resort());
 }
 
 TEST_F(Receipts, EndWhenTheirHolderIsSucceeded) {
@@ -67,7 +76,7 @@ TEST_F(Receipts, EndWhenTheirHolderIsRemoved) {
   rig_.give({protocol::Action::kRemoveOwner, member(1).identity.name});
   rig_.pass(1s);
   EXPECT_EQ(receipts(), 0);
-  lose_masters(0);
+  see_masters_stop(0);
   EXPECT_FALSE(goes_as_a_last_resort());
 }
 
@@ -80,7 +89,7 @@ TEST_F(Receipts, EndWhenTheirHolderIsOffTheRecord) {
       protocol::ShardReply{shard_of(record.value.key, 2), copy.grant, protocol::Saved{record}};
   ASSERT_TRUE(rig_.owner(0).on_master_batch(LinkId{1}, encode(news), rig_.now()));
   EXPECT_EQ(receipts(), kValues - 1);
-  lose_masters(0);
+  see_masters_stop(0);
   EXPECT_FALSE(goes_as_a_last_resort());
   EXPECT_EQ(rig_.owner(0).graceful_stop().last_copies(Urgency::kLastResort), 1);
 }

@@ -323,8 +323,8 @@ TEST_F(HardStopsAmongThreeKeepers, NoReadBackCoversWhatRepairBringsLater) {
 TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther) {
   rig_.drive(1).set_failing(true);
   put_more(8);
-  lose_masters(0);
-  lose_masters(1);
+  see_masters_stop(0);
+  see_masters_stop(1);
   ASSERT_TRUE(goes(0));
   EXPECT_FALSE(goes(1, 9s, /*is_overdue=*/true)) << "the masters may only be failing over";
   EXPECT_TRUE(goes(1, 2s, /*is_overdue=*/true));
@@ -333,8 +333,8 @@ TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther) {
 TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskStaysForACopyThatWasNotRead) {
   rig_.drive(1).set_failing(true);
   put_more(8);
-  lose_masters(0);
-  lose_masters(1);
+  see_masters_stop(0);
+  see_masters_stop(1);
   rig_.owner(0).set_scrub_rate(0);
   rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
   ASSERT_TRUE(goes(0));

@@ -120,6 +120,19 @@ TEST_F(HandoversTest, AnHeirBecomesAFormerHolderByItsClaim) {
   EXPECT_EQ(formers(), owners({6}));
 }
 
+TEST_F(HandoversTest, OneChangesPlacesWithAnAwaitedHolderAndWithNoOther) {
+  const Reinstate reinstate{kMoving, Incarnation{1}, Incarnation{3}};
+  move(1, 3);
+  apply(reinstate);
+  EXPECT_EQ(holders(), owners({3, 2}));
+
+  keep({1, 2, 4, 6}, {{Incarnation{3}, Incarnation{6}}});
+  apply(reinstate);
+  EXPECT_EQ(holders(), owners({1, 2}));
+  EXPECT_EQ(formers(), owners({3}));
+  EXPECT_EQ(report(1, kSynced).released.size(), 1);
+}
+
 TEST_F(HandoversTest, ASnapshotKeepsThemAndWhatTheyWaitFor) {
   move(1, 3);
   move(2, 4);

@@ -15,6 +15,15 @@ struct Lose {
   Digest key;
 };
 
+// A former holder changes places with an awaited one, whose heir cannot read its disk.
+struct Reinstate {
+  static constexpr Format kSince = Format::k13;
+
+  Digest key;
+  Incarnation former{};
+  Incarnation awaited{};
+};
+
 // Nobody can still be serving a value that ended up to `tombstones`, or serving at all under an
 // incarnation that was fenced up to `fences`.
 struct Settle {
@@ -55,7 +64,7 @@ struct CompleteChecksum {
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
                  Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit, Sweep,
-                 Salt, protocol::RowReport, CompleteChecksum, protocol::NoteMark>;
+                 Salt, protocol::RowReport, CompleteChecksum, protocol::NoteMark, Reinstate>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {

@@ -144,6 +144,23 @@ void ShardState::fall_back(const Digest& key, Effect& effect) {
   effect.is_claimed = true;
 }
 
+// The awaited holder stays a former one, since its disk may yet be read.
+void ShardState::carry_out(const Reinstate& reinstate, Effect& effect) {
+  const auto& [key, former, awaited] = reinstate;
+  effect.key = key;
+  const Record* record = records_.find(key);
+  if (record == nullptr || !handovers_.is_former(key, former) || !roster_.heir_of(awaited) ||
+      !roster_.can_replace(record->holders, awaited, former) ||
+      !enforced(Safeguard::kReinstateFormers)) {
+    return;
+  }
+  handovers_.add_former(key, awaited);
+  handovers_.set(key, place_of(record->holders, awaited), Handover::Place::kWaiting);
+  replace_holder(*record, awaited, former, effect);
+  effect.asker = former;
+  effect.is_claimed = true;
+}
+
 void ShardState::release_formers(const protocol::Value& value, Effect& effect) {
   for (const Incarnation former : handovers_.end(value.key)) {
     effect.released.emplace_back(former, protocol::Released{value.key, value.id});

@@ -69,7 +69,8 @@ struct CopyTable::Journal {
 struct CopyTable::Header {
   uint64_t layout;  // Comes first in every layout.
   Journal journal;
-  uint64_t has_disk_kept_up;
+  uint32_t has_disk_kept_up;
+  uint32_t have_masters_left;  // Zero before format 13.
   Cell<Shape> shape;
   std::array<Cell<ObservedCommit>, protocol::kMaxShards + 1> observed_commits;
 };
@@ -133,6 +134,16 @@ bool CopyTable::has_disk_kept_up() const {
 void CopyTable::set_disk_has_kept_up(bool has_kept_up) {
   if (keeps()) {
     header().has_disk_kept_up = has_kept_up ? 1 : 0;
+  }
+}
+
+bool CopyTable::have_masters_left() const {
+  return keeps() && header().have_masters_left == 1;
+}
+
+void CopyTable::set_masters_have_left(bool have_left) {
+  if (keeps()) {
+    header().have_masters_left = have_left ? 1 : 0;
   }
 }
 

@@ -90,6 +90,8 @@ class CopyTable {
   // table.
   bool has_disk_kept_up() const;
   void set_disk_has_kept_up(bool has_kept_up);
+  bool have_masters_left() const;  // See ClosedDisks. It too stands until a run says otherwise.
+  void set_masters_have_left(bool have_left);
 
   protocol::FleetId fleet() const { return shape_.fleet; }  // Zero until an owner has said.
   void set_fleet(protocol::FleetId fleet);

@@ -4,7 +4,14 @@
 
 namespace poolkv::owner {
 
-ClosedDisks::ClosedDisks(const Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
+namespace {
+
+// A master hands over for up to two seconds, and a leader then takes a moment to miss its quorum.
+constexpr Duration kFarewellExplains = 4s;
+
+}  // namespace
+
+ClosedDisks::ClosedDisks(Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
                          const KeptDisk& own_disk)
     : context_(context), fleet_(fleet), copies_(copies), tier_(tier), own_disk_(own_disk) {
   for (const Copy& copy : copies.by_slot()) {
@@ -61,6 +68,25 @@ void ClosedDisks::on_fleet_update() {
       give_receipts(holder, disk);
     }
   }
+}
+
+void ClosedDisks::on_renewed() {
+  renewed_at_ = context_.now;
+  if (have_masters_left_ && context_.now > farewell_at_ + kFarewellExplains) {
+    set_masters_have_left(false);
+  }
+}
+
+void ClosedDisks::on_farewell() {
+  if (context_.format >= Format::k13 && context_.now <= renewed_at_ + kFarewellExplains) {
+    farewell_at_ = context_.now;
+    set_masters_have_left(true);
+  }
+}
+
+void ClosedDisks::set_masters_have_left(bool have_left) {
+  have_masters_left_ = have_left;
+  context_.table.set_masters_have_left(have_left);
 }
 
 // Before format 13 there are no former holders, and a release that ends no receipt may get the

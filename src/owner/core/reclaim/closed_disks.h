@@ -18,15 +18,22 @@ namespace poolkv::owner {
 // Should this owner not hear of a move, the holder stays a former one until another disk has the
 // value.
 //
+// That disk may be lost while this owner is cut off, and the fleet would then need its copy. So
+// without a lease, a receipt counts only if the masters have *left*: the last lease came at about
+// the time of a master's farewell.
+//
 // A holder that has read all that it shares with this owner's pool also tells the root. That serves
 // a run which was not there to hear it, while the masters are in reach.
 class ClosedDisks {
  public:
-  ClosedDisks(const Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
+  ClosedDisks(Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
               const KeptDisk& own_disk);
 
   void on_closing(const protocol::Closing& closing);
   void on_fleet_update();
+  void on_renewed();
+  void on_farewell();
+  bool have_masters_left() const { return have_masters_left_; }
   void on_repair(const protocol::Record& record);
   bool shares_unread() const;  // See protocol::KeptPool.
   bool is_own_disk_well() const;
@@ -43,6 +50,7 @@ class ClosedDisks {
 
   void give_receipts(Incarnation holder, Disk& disk);
   void end_receipts_of_fenced();
+  void set_masters_have_left(bool have_left);
   void set_receipt(SlotId slot, Incarnation holder);
   bool has_read(Incarnation holder, WriteId value) const;
   void find_wanted(Incarnation holder, Disk& disk) const;
@@ -50,7 +58,7 @@ class ClosedDisks {
   bool was_read_for_pool(const protocol::Member& holder) const;
   bool is_written(WriteId value) const;
 
-  const Context& context_;
+  Context& context_;
   Fleet& fleet_;
   Copies& copies_;
   const DiskTier& tier_;
@@ -58,6 +66,9 @@ class ClosedDisks {
   const protocol::NameDigest name_ = protocol::name_digest(context_.identity.name);
   std::map<Incarnation, Disk> disks_;
   std::set<Incarnation> named_by_receipts_;
+  Time renewed_at_ = Time::min();
+  Time farewell_at_ = Time::min();
+  bool have_masters_left_ = context_.table.have_masters_left();
 };
 
 }  // namespace poolkv::owner
