@@ -61,9 +61,10 @@ word was not caught. For a pin, only the loss of a disk is an excuse now.
 
 - Without masters, a stop that has pins, or no sound disk, takes ten seconds at least. 0.3 went at its `--drain-timeout`,
   if all others had answered.
-- An owner without a sound disk that is cut off for all of its `--drain-timeout` now goes on what it last heard. In 0.3 it
-  stayed if any other owner still had masters. Should the other copy have been destroyed meanwhile, it takes the last one
-  along. It cannot know, so it leaves its pool with the keeper, and only a power-off then ends the value.
+- At first, an owner without a sound disk went on its receipts whenever it was cut off. That
+  [lost values](bugs/980-a-cut-off-owner-goes-on-a-lost-disk.md), so it now needs a master's farewell. It still leaves its
+  pool with the keeper.
+- A drained owner [keeps 0.3's stalls](bugs/981-a-drain-ends-under-an-old-root.md) until the upgrade is finished.
 - Owners without disks that are stuck together still make way for the oldest. That, and all else in the leaders'
   `Departures` and `DrainLine`, turned out to serve drains and not the negotiation.
 - We had reckoned with 130 lines fewer, and the code is about 100 longer. Receipts and named stages took more than the

@@ -16,7 +16,7 @@ current at some time since the last death that this owner has heard of.
 
 That owner still stayed if a host died unheard as the quorum went or later, or if it restarted without masters itself.
 
-**The fix** replaces all that with [receipts](../stops.md), which lie in the kept pool and need no word of the masters or of other owners.
+**The fix** replaces all that with [receipts](../stops.md), which lie in the kept pool and need no word of other owners. Of the masters they need only [a farewell](980-a-cut-off-owner-goes-on-a-lost-disk.md), so the owner still stays if the quorum ends by a crash.
 
 **The tests.** `test_a_host_with_a_bad_disk_powers_off`, `Receipts.*`, and `test_poweroff_without_masters.py`.
 

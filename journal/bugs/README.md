@@ -15,6 +15,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 671: a master that was cut off from both others never stopped](671-a-cut-off-master-never-stops.md)
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
+- [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -410,6 +411,9 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 960: a clear missed an engine that had fallen back to the default namespace](960-an-engine-in-the-default-namespace.md)
 - [Bug 961: an awaited commit saved what an array wrote later](961-an-array-outlives-an-awaited-commit.md)
 - [Bug 965: a value that awaited its second CRC read as missing](965-a-withheld-value-read-as-missing.md)
+- [Bug 980: an owner that was cut off went on the receipt of a lost disk](980-a-cut-off-owner-goes-on-a-lost-disk.md)
+- [Bug 981: a stuck drain ended under a root that did not guard its removal](981-a-drain-ends-under-an-old-root.md)
+- [Bug 982: pins stayed unreadable beside a former holder that had them](982-an-unread-disk-hides-a-former-holder.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
