@@ -28,8 +28,8 @@ Under Kubernetes a pool that outlasts its pod's request would be memory that the
 
 ## Settings that hide the pool
 
-An owner cannot tell a keeper that it looks for in the wrong place from a boot. So it leaves a link to its keeper in its socket's folder, and asks that keeper before it makes a new pool. The link is not in `state_dir`, which may hang. It goes by name and port, since two fleets' owners may share a folder and a name.
+An owner cannot tell a keeper that it looks for in the wrong place from a boot. So before a new pool registers, its owner [looks for one that it has left behind](finding-a-left-pool.md).
 
 Another fleet at the same addresses is a new founding, which owners must follow. Another fleet at other addresses is a mistake. A hash of `masters`, in the table's last words, tells the two apart.
 
-**Not covered:** a `socket` in another folder, or one that changes with the name or the port. The package's unit can write only one folder for sockets. That is [bug 977](bugs/977-a-socket-in-another-folder.md). A pool that 0.3 has left has neither the link nor the hash, and [is guarded otherwise](bugs/975-976-settings-at-an-upgrade.md).
+A pool that 0.3 has left has no such hash, and [is guarded otherwise](bugs/975-976-settings-at-an-upgrade.md).

@@ -8,6 +8,7 @@
 
 **Fix.** A pool that has blocks and no hash counts as having had other masters, until its owner has joined its fleet. An owner that finds neither a link nor its keeper asks the keepers in its socket's folder that have no owner.
 It does not ask while its own keeper listens, or owners that start together in one folder would hold each other up.
+The fix of [977](977-a-socket-in-another-folder.md) has since replaced both that search and the link.
 
 **Cost.** To found a fleet anew in the very restart that upgrades an owner takes `--fresh`. The error says so.
 

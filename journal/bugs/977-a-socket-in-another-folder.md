@@ -2,11 +2,10 @@
 
 **Found by** trying what the fix of [901](901-a-smaller-pool.md) had left out.
 
-**How it shows.** Three owners restart together with `socket` in another folder, and no `keeper`. The pins are lost, even once the setting is taken back.
+**How it showed.** Three owners restarted together with `socket` in another folder, and no `keeper`. The pins were lost, even once the setting was taken back.
 
-**Cause.** All that leads an owner to its keeper lies in its socket's folder. Elsewhere it finds nothing, as after a boot, and registers a new pool. The masters then give the old one up.
+**Cause.** All that led an owner to its keeper lay in its socket's folder. Elsewhere it found nothing, as after a boot, and registered a new pool. The masters then gave the old one up.
 
-**Why it is open.** The package's unit can write no other folder, so it takes a unit of one's own. To search the whole host would meet other fleets' keepers.
-The cure is at the root, which now knows each owner's kernel: a new pool on the same kernel could wait while the kept one has last copies, as a new disk does. That would also hold up an owner whose keeper has died.
+**Fix.** It was the third bug of that cause, so no path leads there any more. The owner [looks at what the host's keepers hold](../finding-a-left-pool.md).
 
-**Test.** `test_a_socket_in_another_folder_loses_nothing`, which is expected to fail.
+**Test.** `test_a_socket_in_another_folder_loses_nothing`, on pools of both releases, and the three that follow it.

@@ -6,7 +6,6 @@
 // A keeper that wants to stop shuts down its half of the connection, and the owner sends kClear.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -43,13 +42,5 @@ struct Message {
 bool send(const Fd& socket, Verb verb, ParcelId id = {}, const Parcel& parcel = {});
 // A message that has lost any of its files is a failure.
 std::optional<Message> receive(const Fd& socket);
-
-// Where an owner notes its keeper's socket, so that no change of its own leaves the pool behind.
-// Owners of two fleets may share a folder and a name, but then listen on two ports.
-inline std::filesystem::path note_of_keeper(std::filesystem::path owners_socket,
-                                            const std::string& name, const std::string& listen) {
-  return owners_socket.replace_filename(name + "." + listen.substr(listen.rfind(':') + 1) +
-                                        ".kept-by");
-}
 
 }  // namespace poolkv::keeper

@@ -175,7 +175,6 @@ void remove_sockets(const Cluster& cluster) {
         fs::remove(socket, ignored);
       }
     }
-    fs::remove(keeper::note_of_keeper(owner.socket, owner.name, owner.address), ignored);
     if (!fs::equivalent(folder, cluster.dir, ignored)) {
       for (const char* witness_file : {".witness0", ".witness1"}) {
         fs::remove(folder / (owner.name + witness_file), ignored);

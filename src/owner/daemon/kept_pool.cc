@@ -6,7 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "owner/daemon/state_paths.h"
+#include "owner/daemon/left_pools.h"
 #include "owner/space/space.h"
 #include "pool/handover.h"
 #include "protocol/timing.h"
@@ -92,18 +92,13 @@ std::optional<PoolNote> pool_note_in(const keeper::Deposit& deposit) {
   return parcel != deposit.parcels().end() ? decode<PoolNote>(parcel->second.note) : std::nullopt;
 }
 
-// A new pool would end the wait for one that a changed --socket or --keeper has left behind.
-Result<> check_former_keepers(const Options& options, bool has_keeper) {
-  for (const std::string& path : former_keeper_sockets(options, has_keeper)) {
-    const Result<keeper::Deposit> deposit = keeper::Deposit::open(path);
-    if (!deposit) {
-      return deposit.error();
-    }
-    if (const auto note = pool_note_in(*deposit); note && note->owner == options.daemon.name) {
-      return refusal("is with the keeper at " + path, "--keeper " + path);
-    }
+Result<bool> keeps_pool_of(const std::string& keeper, const std::string& name) {
+  const Result<keeper::Deposit> deposit = keeper::Deposit::open(keeper);
+  if (!deposit) {
+    return deposit.error();
   }
-  return {};
+  const std::optional<PoolNote> note = pool_note_in(*deposit);
+  return note && note->owner == name;
 }
 
 }  // namespace
@@ -124,9 +119,7 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options));
   const bool is_offered = !kept->deposit_.parcels().empty();
   if (!options.fresh) {
-    const Result<> suits = is_offered ? kept->open_table_file(options.pool_bytes)
-                                      : check_former_keepers(options, kept->deposit_.has_keeper());
-    if (!suits) {
+    if (const Result<> suits = kept->open_table_file(options.pool_bytes); !suits) {
       return suits.error();
     }
   }
@@ -137,7 +130,8 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   if (Result<> made = trusted ? kept->take_over(options) : kept->create(options); !made) {
     return made.error();
   }
-  note_keeper_socket(options);
+  kept->last_words().owner = hash_of_name(kept->name_);
+  kept->may_replace_left_pool_ = !options.fresh && kept->table_.fleet() == protocol::FleetId{};
   kept->had_keeper_ = kept->deposit_.has_keeper();
   if (!kept->deposit_.has_keeper()) {
     spdlog::info("no keeper listens at {}, so a restart would empty this pool",
@@ -332,6 +326,28 @@ std::vector<WorkerId> KeptPool::tend() {
 bool KeptPool::is_kept() const {
   std::error_code counts_as_absent;
   return last_words().receipt != 0 && std::filesystem::is_socket(deposit_.path(), counts_as_absent);
+}
+
+Result<> KeptPool::check_for_left_pool(protocol::FleetId fleet) {
+  if (fleet == protocol::FleetId{} || !std::exchange(may_replace_left_pool_, false)) {
+    return {};
+  }
+  for (const LeftPool& left : find_left_pools(fleet, name_)) {
+    std::error_code is_absent;
+    if (std::filesystem::equivalent(left.way_to_keeper, deposit_.path(), is_absent)) {
+      continue;  // This run has dropped that pool, and its keeper has yet to hear.
+    }
+    const Result<bool> is_own = left.is_named ? true : keeps_pool_of(left.way_to_keeper, name_);
+    if (is_own && *is_own) {
+      return refusal("is with the keeper at " + left.keeper, "--keeper " + left.keeper);
+    }
+    // A keeper does not answer if its own owner has come back meanwhile.
+    if (!is_own &&
+        std::ranges::count(find_left_pools(fleet, name_), left.keeper, &LeftPool::keeper) > 0) {
+      return is_own.error();
+    }
+  }
+  return {};
 }
 
 bool KeptPool::has_other_masters() const {

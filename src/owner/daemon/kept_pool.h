@@ -33,6 +33,9 @@ class KeptPool {
   std::vector<WorkerId> tend();
   bool is_kept() const;  // By a keeper that a successor could find.
 
+  // Call it until the owner has joined, with the fleet that it has chosen, if any. It fails if this
+  // pool is new, and would replace one that a changed --socket or --keeper has left behind.
+  Result<> check_for_left_pool(protocol::FleetId fleet);
   void note_joined() { last_words().joined_through = masters_; }
   // Whether --masters may have changed since a run last joined the fleet. If so, another fleet that
   // answers there need not have taken the place of the pool's.
@@ -66,6 +69,7 @@ class KeptPool {
   Time former_hits_end_;
   Time former_transfers_end_;
   bool had_keeper_ = false;
+  bool may_replace_left_pool_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -10,9 +10,6 @@
 #include <fstream>
 #include <sstream>
 
-#include "keeper/messages.h"
-#include "pool/handover.h"
-
 namespace poolkv::owner {
 namespace {
 
@@ -73,29 +70,6 @@ std::string device_of(const fs::path& path) {
   return found;
 }
 
-fs::path note_of_keeper(const Options& options) {
-  return keeper::note_of_keeper(options.socket, options.daemon.name, options.daemon.listen);
-}
-
-bool is_listened_on(const fs::path& socket) {
-  const Result<pool::SocketAddress> address = pool::SocketAddress::of(socket);
-  return address && (address->connect(pool::make_socket()) || errno == EAGAIN);
-}
-
-// Those of this user, in the folder of the owner's `socket`, under the names that are usual.
-std::vector<std::string> keepers_without_other_owners(const fs::path& socket) {
-  std::vector<std::string> found;
-  std::error_code is_absent;
-  for (const fs::path& path : fs::directory_iterator(socket.parent_path() / ".", is_absent)) {
-    const fs::path owner = fs::path(path).replace_extension();
-    if (path == keeper::socket_beside(owner) && access(path.c_str(), W_OK) == 0 &&
-        (owner.filename() == socket.filename() || !is_listened_on(owner))) {
-      found.push_back(path.lexically_normal());
-    }
-  }
-  return found;
-}
-
 std::string order_to_be_fresh(const Options& options) {
   return options.socket + ".fresh";
 }
@@ -118,24 +92,6 @@ std::vector<fs::path> choose_witness_stems(const Options& options) {
 
 bool shares_volume_with_disk(const Options& options, const fs::path& path) {
   return !options.disk.empty() && device_of(options.disk) == device_of(path);
-}
-
-void note_keeper_socket(const Options& options) {
-  std::error_code only_a_note;
-  fs::remove(note_of_keeper(options), only_a_note);
-  fs::create_symlink(fs::absolute(keeper_socket(options), only_a_note), note_of_keeper(options),
-                     only_a_note);
-}
-
-std::vector<std::string> former_keeper_sockets(const Options& options, bool has_keeper) {
-  std::error_code is_absent;
-  const fs::path noted = fs::read_symlink(note_of_keeper(options), is_absent);
-  if (noted.empty()) {
-    return has_keeper ? std::vector<std::string>() : keepers_without_other_owners(options.socket);
-  }
-  const bool is_same = fs::weakly_canonical(noted, is_absent) ==
-                       fs::weakly_canonical(keeper_socket(options), is_absent);
-  return is_same ? std::vector<std::string>() : std::vector{noted.string()};
 }
 
 // Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.

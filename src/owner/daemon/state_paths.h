@@ -14,12 +14,6 @@ std::vector<std::filesystem::path> choose_witness_stems(const Options& options);
 // By their names alone, since either may hang.
 bool shares_volume_with_disk(const Options& options, const std::filesystem::path& path);
 
-// See keeper::note_of_keeper.
-void note_keeper_socket(const Options& options);
-// Where else the last run may have left its pool. Earlier releases made no note. So an owner that
-// finds neither a note nor its keeper gets those in its socket's folder that have no owner.
-std::vector<std::string> former_keeper_sockets(const Options& options, bool has_keeper);
-
 // SOCKET.fresh stands for --fresh where no flag can be given to just one start.
 bool is_told_to_be_fresh(const Options& options);       // Before this run makes its socket.
 void remove_order_to_be_fresh(const Options& options);  // Once it has.

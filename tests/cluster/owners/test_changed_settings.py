@@ -1,11 +1,11 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
 from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, contents
 from released import RELEASED_BIN, use_programs
 
@@ -106,18 +106,58 @@ def test_so_is_a_keeper_that_is_not_there(fleet: Cluster) -> None:
     check_refusals(fleet, "is with the keeper at")
 
 
-@known_bug(977)
+def elsewhere(fleet: Cluster, owner: Node) -> list[str]:
+    (folder := fleet.dir / "other").mkdir(exist_ok=True)
+    return owner.argv_with("--socket", folder / owner.name)
+
+
+@left_by_either_release
 def test_a_socket_in_another_folder_loses_nothing(fleet: Cluster) -> None:
-    (folder := fleet.dir / "other").mkdir()
-    restart_together(fleet, lambda owner: owner.argv_with("--socket", folder / owner.name))
-    for owner in fleet.owners:
-        wait_until(lambda owner=owner: owner.is_ready() or not owner.is_running(), "it has decided")
-    for owner in fleet.owners:
-        owner.crash() if owner.is_running() else owner.exit_status()
-        owner.restart()
-    found = contents(fleet.owners[0], PINS)
-    with promise():
-        assert found == PINS
+    """Bug 977."""
+    restart_together(fleet, partial(elsewhere, fleet))
+    check_refusals(fleet, "is with the keeper at")
+
+
+@left_by_either_release
+def test_the_keeper_that_a_refusal_names_has_the_pool(fleet: Cluster) -> None:
+    restart_together(fleet, partial(elsewhere, fleet))
+    for owner, keeper in zip(fleet.owners, fleet.keepers, strict=True):
+        assert owner.exit_status() == 2
+        assert f"--keeper {keeper.socket} " in owner.log()
+        owner.restart([*elsewhere(fleet, owner), "--keeper", keeper.socket])
+    fleet.owners[0].socket = str(fleet.dir / "other" / fleet.owners[0].name)
+    assert contents(fleet.owners[0], PINS) == PINS
+
+
+def test_a_paused_keeper_is_found_too(fleet: Cluster) -> None:
+    owner = fleet.owners[0]
+    with fleet.keepers[0].paused():
+        owner.crash()
+        owner.restart(elsewhere(fleet, owner))
+        assert owner.exit_status() == 2
+    assert "is with the keeper at" in owner.log()
+
+
+@left_by_either_release
+def test_an_owner_whose_keeper_has_died_joins_beside_others_pools(
+    fleet: Cluster, start_cluster: Start
+) -> None:
+    """One is its neighbour's, and one has its name but is of another fleet."""
+    stranger = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32)
+    (namesake,) = stranger.owners
+    owner, neighbour = fleet.owners[:2]
+    assert namesake.name == owner.name
+    wait_until(lambda: namesake.is_ready() and metric(namesake, "pool_kept"), "its pool is kept")
+    for each in (namesake, neighbour, owner):
+        each.crash()
+    fleet.keepers[0].kill()
+
+    owner.restart(elsewhere(fleet, owner))
+
+    wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
+    for each in (namesake, neighbour):
+        each.restart()
+        wait_until(lambda each=each: "took over the kept pool" in each.log(), "it has its pool")
 
 
 @left_by_either_release
