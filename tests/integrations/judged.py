@@ -1,20 +1,9 @@
-"""Each setting, argument and variable of an engine is in the keys, or is listed in harmless/."""
+"""Each setting, argument and variable of an engine is in the keys, or is listed as harmless."""
 
 import dataclasses
-import re
 from pathlib import Path
 
-_READ = re.compile(r"""(?:environ\.get\(|getenv\(|environ\[|_env_var\()\s*["']([A-Z_0-9]+)["']""")
-
-
-def unjudged(engine: str, names: set[str]) -> list[str]:
-    text = (Path(__file__).parent / "harmless" / f"{engine}.txt").read_text()
-    return sorted(names.difference(re.sub("#.*", "", text).split()))
-
-
-def variables_read_in(*folders: Path) -> set[str]:
-    files = (each for folder in folders for each in folder.rglob("*.py"))
-    return {name for each in files for name in _READ.findall(each.read_text(errors="replace"))}
+from poolkv.integrations._judged import variables_read_in
 
 
 def outside_vllms_keys() -> set[str]:

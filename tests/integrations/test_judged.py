@@ -1,11 +1,9 @@
 """With a new version of an engine, these fail until somebody has read what its new names do."""
 
-from pathlib import Path
+from judged import outside_vllms_keys
 
-import sglang
-from judged import outside_vllms_keys, unjudged, variables_read_in
-
-from poolkv.integrations.sglang.facts import UNLISTED_VARIABLES
+from poolkv.integrations._judged import unjudged
+from poolkv.integrations.sglang.facts import UNLISTED_VARIABLES, variables_read_by_layers
 
 
 def test_all_that_the_newest_vllm_takes_is_classed():
@@ -13,8 +11,5 @@ def test_all_that_the_newest_vllm_takes_is_classed():
 
 
 def test_every_variable_that_sglangs_layers_read_is_classed():
-    root = Path(sglang.__file__).parent / "srt"
-    read = variables_read_in(
-        *(root / each for each in ("hardware_backend", "layers", "mem_cache", "models"))
-    )
+    read = variables_read_by_layers()
     assert unjudged("sglang", {each for each in read if not UNLISTED_VARIABLES.match(each)}) == []

@@ -47,6 +47,7 @@ from transformers import LlamaConfig
 
 from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import PATIENCE, ROOT, running, wait_until
+from poolkv.integrations import _judged
 from poolkv.integrations._cache import Deadline
 from poolkv.integrations._digest import Weights
 from poolkv.integrations.sglang import PoolKVStorage
@@ -288,7 +289,7 @@ def test_remote_code_is_in_the_name(cluster, rank, tmp_path):
 
 def test_a_rank_misses_if_only_anothers_weights_differ(cluster, rank):
     def start_beside(other):
-        gather = "control_request_all_gather_object"
+        gather = "_gather_from_ranks"
         with mock.patch.object(sglang_weights, gather, lambda own: [own, other]):
             return rank(cluster.owners[0])
 
@@ -534,6 +535,15 @@ def test_sglangs_variables_are_in_the_name_unless_they_are_harmless(cluster, ran
         assert len(rank(cluster.owners[0]).prefetch()) == PAGES
     with envs.SGLANG_SIMULATE_UNIFORM_EXPERTS.override(True):
         assert rank(cluster.owners[0]).prefetch() == []
+
+
+def test_a_variable_that_nobody_has_judged_is_in_the_name(cluster, rank, monkeypatch):
+    assert len(rank(cluster.owners[0]).back_up()) == PAGES
+    monkeypatch.setenv("WAVE_DUMP_MLIR", "0")
+    assert len(rank(cluster.owners[0]).prefetch()) == PAGES
+    harmless = _judged._harmless("sglang") - {"WAVE_DUMP_MLIR"}
+    monkeypatch.setattr(_judged, "_harmless", lambda _: harmless)
+    assert rank(cluster.owners[0]).prefetch() == []
 
 
 def test_a_variable_that_only_a_layer_reads_is_in_the_name(cluster, rank, monkeypatch):

@@ -9,6 +9,7 @@ import pytest
 from test_vllm_connector import CHUNK, TOKENS, model, start  # noqa: F401
 from test_vllm_unproven import at_the_worst_times, either_way  # noqa: F401
 from test_vllm_updates import ALL
+from vllm.v1.executor.abstract import Executor
 
 from harness import PATIENCE
 from poolkv.integrations._digest import Weights
@@ -105,3 +106,17 @@ def test_a_gap_between_requests_begins_no_check_and_idleness_does(start, monkeyp
     monkeypatch.setattr(f"{watcher_of.__module__}._IDLE_AFTER_SECONDS", 0)
     engine.drain()
     assert start(3).run(TOKENS) == ALL
+
+
+def test_a_probe_of_health_makes_no_request_wait_for_a_check(start):
+    """Bug 913. vLLM's /health_generate sends it to an idle engine."""
+    engine = start(0)
+    engine.run(TOKENS)
+    watcher = watcher_of(engine.executor.vllm_config.kv_transfer_config.engine_id)
+    with mock.patch.object(watcher, "call_workers", return_value=[None]) as call:
+        Executor.probe_forward(engine.executor)
+    assert [each.args for each in call.call_args_list] == [("probe_forward",)]
+    with slow_check():
+        engine.step_until(engine.add(prompt("next", 20)).is_finished, "it serves")
+    engine.drain()
+    assert watcher.name and not watcher.is_mixed

@@ -123,6 +123,21 @@ def test_engines_whose_bytes_differ_share_nothing(start, difference):
     assert start(3, **difference).run(TOKENS) > 0
 
 
+def test_engines_share_whether_or_not_their_cache_is_extensible(start):
+    """Bug 912. On CUDA it is by default, and --kv-cache-memory-bytes turns that off."""
+
+    def start_with(owner, is_extensible):
+        def watch(executor):
+            executor.vllm_config.cache_config.enable_extensible_kv_cache = is_extensible
+            return Watcher(executor)
+
+        with mock.patch("vllm_engine.Watcher", watch):
+            return start(owner)
+
+    start_with(0, True).run(TOKENS)
+    assert start_with(3, False).run(TOKENS) == 5 * CHUNK
+
+
 def test_vllms_variables_part_engines_unless_they_only_say_where_things_are(start, monkeypatch):
     start(0).run(TOKENS)
     for name in ("VLLM_NIXL_SIDE_CHANNEL_PORT", "VLLM_DP_RANK_LOCAL", "VLLM_CPU_OMP_THREADS_BIND"):

@@ -136,6 +136,21 @@ def test_a_drafts_chunk_depends_on_the_token_after_it(start, model):
     assert start(3, draft=model).run([*TOKENS[:ALL], TOKENS[ALL] + 1, 1]) == ALL - CHUNK
 
 
+def test_a_drafts_chunk_depends_on_that_token_where_vllms_hashes_leave_it_out(start, model):
+    """As those of vLLM 0.33 do in any server with a connector."""
+
+    def run(owner, tokens):
+        def change(config):
+            config.num_hash_lookahead_tokens = 0
+
+        return start(owner, draft=model, change=change).run(tokens)
+
+    tokens = prompt("ahead", ALL + 2 * PAGE_TOKENS)
+    run(0, tokens)
+    assert run(3, [*tokens[:ALL], tokens[ALL] + 1, *tokens[ALL + 1 :]]) == ALL - CHUNK
+    assert run(3, tokens) == ALL
+
+
 def test_a_drafts_weights_are_part_of_the_name_and_its_path_is_not(start, tmp_path):
     start(0, draft=write_model(tmp_path / "a", seed=1)).run(TOKENS)
     assert start(3).run(TOKENS) == 0

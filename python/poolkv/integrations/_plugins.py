@@ -1,22 +1,22 @@
 """Where the engines enter poolkv's plugins: in every server, whether it uses poolkv or not.
 
-An engine of an unknown version is left alone. It is refused only if it imports a backend.
+A build that poolkv does not accept is left alone. It is refused only if it imports a backend.
 """
 
 from __future__ import annotations
 
-from poolkv.integrations._versions import has_known_version
+from poolkv.integrations._versions import is_accepted
 
 
 def plug_into_vllm() -> None:
-    if has_known_version("vllm"):
+    if is_accepted("vllm"):
         from poolkv.integrations.vllm.weights import register
 
         register()
 
 
 def plug_into_sglang() -> None:
-    if has_known_version("sglang"):
+    if is_accepted("sglang"):
         from poolkv.integrations.sglang.weights import register
 
         register()

@@ -5,10 +5,11 @@ from contextlib import closing
 import pytest
 import torch
 import transformers
-from judged import outside_vllms_keys, unjudged
+from judged import outside_vllms_keys
 
 from engines import PATIENT
 from harness import MIB
+from poolkv.integrations._judged import unjudged
 from random_model import prompt, write_model
 from vllm_servers import Server, on_poolkv, serving
 

@@ -18,9 +18,10 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
-from poolkv.integrations._versions import require_known_version
+from poolkv.integrations._versions import VLLM_FOR_LMCACHE, require_release, require_tested_lmcache
 
-require_known_version("lmcache")
+require_tested_lmcache()
+require_release("vllm", VLLM_FOR_LMCACHE)
 # ruff: noqa: E402
 
 import lmcache

@@ -11,7 +11,7 @@ from typing import Any
 
 from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations._jobs import Jobs
-from poolkv.integrations._versions import KEY_EPOCH, require_known_version
+from poolkv.integrations._versions import KEY_EPOCH, require_tested_lmcache
 from poolkv.integrations.lmcache._server import protect_chunks_in_transfer, server_facts
 
 # Marks the model's name in the keys of our connector for vLLM. No request could, as with a salt.
@@ -27,7 +27,7 @@ class PoolKVConnector:
 
     def __init__(self, threads: int = 8, benchmark: bool = False, **settings: Any) -> None:
         if "lmcache" in sys.modules:  # It imports no part of LMCache, and so also runs without.
-            require_known_version("lmcache")
+            require_tested_lmcache()
         if not isinstance(benchmark, bool):
             raise ValueError(f"`benchmark` must be true or false, not {benchmark!r}")
         # `benchmark` lets LMCache's checker and benchmark run, which make their keys up; there is

@@ -12,6 +12,7 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 
 from poolkv.integrations._cache import BlockCache
 from poolkv.integrations._residency import Changes, Residency, Watched
+from poolkv.integrations.sglang import older
 from poolkv.integrations.sglang.facts import arguments
 from poolkv.integrations.sglang.weights import watcher
 
@@ -25,6 +26,8 @@ def are_wanted(config: HiCacheStorageConfig) -> bool:
     extra = config.extra_config or {}
     if not isinstance(is_on := extra.get("kv_events", True), bool):
         raise ValueError(f"poolkv's `kv_events` must be true or false, not {is_on!r}")
+    if older.IS_OLDER:  # It takes no events from a backend.
+        return False
     is_launching = watcher.scheduler is None
     has_whole_pages = config.pp_size == config.dcp_size == 1 and not config.kv_sharded_store
     is_possible = is_launching and has_whole_pages and extra.get("interface_v1")

@@ -4,17 +4,20 @@ from __future__ import annotations
 
 import os
 import re
+from pathlib import Path
 from typing import Any
 
 import sglang
 import torch
 from sglang.srt.environ import envs
 from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
-from sglang.srt.runtime_context import get_context, is_control_broadcast_local
+from sglang.srt.runtime_context import get_context
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_code, may_be_read
+from poolkv.integrations._judged import unjudged, variables_read_in
 from poolkv.integrations._versions import KEY_EPOCH
+from poolkv.integrations.sglang import older
 
 # A key covers every argument but for these, so that one which a later SGLang adds costs hits until
 # it is listed, and never gives a wrong page.
@@ -33,7 +36,7 @@ _WHERE_THE_MODEL_CAME_FROM = """
 _WHERE_THE_SERVER_RUNS = """
     base_gpu_id disaggregation_bootstrap_port disaggregation_ib_device dist_init_addr dist_timeout
     dp_size encoder_bootstrap_port gated_launch_port gpu_id_step grpc_port host mooncake_ib_device
-    nccl_port nnodes node_rank numa_node port
+    metrics_server_port nccl_port nnodes node_rank numa_node port ssl_port
 """
 _HOW_REQUESTS_COME_AND_GO = """
     admin_api_key allowed_local_media_paths allowed_media_domains api_key chat_template
@@ -92,14 +95,22 @@ def arguments() -> dict[str, Any]:
     return resolved
 
 
+def variables_read_by_layers() -> frozenset[str]:
+    root = Path(sglang.__file__).parent / "srt"
+    return variables_read_in(
+        *(root / each for each in ("hardware_backend", "layers", "mem_cache", "models"))
+    )
+
+
 def server_facts() -> str:
     in_keys = {name: each for name, each in arguments().items() if name not in _NOT_IN_KEYS}
     code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
+    read = unjudged("sglang", variables_read_by_layers())
     variables = {
         name: each
         for name, each in os.environ.items()
         if not _VARIABLES_NOT_IN_KEYS.search(name)
-        if hasattr(envs, name) or UNLISTED_VARIABLES.match(name)
+        if hasattr(envs, name) or UNLISTED_VARIABLES.match(name) or name in read
         if hasattr(envs, name) or not name.startswith("SGLANG_") or may_be_read(name, code)
     }
     # Hardware decides what a dtype such as fp8 means.
@@ -109,7 +120,7 @@ def server_facts() -> str:
 
 
 def refuse_unseen_weights() -> None:
-    given = arguments()
+    given = (older.MISSING_ARGUMENTS if older.IS_OLDER else {}) | arguments()
     gathered = ("dwdp_size", "dense_dwdp_size", "shared_experts_dwdp_size")
     engram = given["engram_config"] or {}
     engram = getattr(engram, "__dict__", engram)  # The layers turn it into a dataclass.
@@ -118,7 +129,9 @@ def refuse_unseen_weights() -> None:
             given["enable_lora"] or given["uno_lora_path"]
         ),
         "a rank cannot learn of the others' weights at each update": (
-            given["pp_size"] > 1 or given["elastic_ep_backend"] or is_control_broadcast_local()
+            given["pp_size"] > 1
+            or given["elastic_ep_backend"]
+            or older.is_control_broadcast_local()
         ),
         "it moves weights as it runs": (
             given["enable_eplb"]
@@ -133,6 +146,7 @@ def refuse_unseen_weights() -> None:
             given["enable_hi_engram"]
             or engram.get("placement", "gpu") != "gpu"
             or engram.get("replication", "none") != "none"
+            or older.has_engram_tables_elsewhere()
         ),
         "another server runs its encoder": given["language_only"],
         "a prefill server computes its pages": (

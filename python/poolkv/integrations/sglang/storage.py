@@ -6,9 +6,9 @@ import ctypes
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from poolkv.integrations._versions import require_known_version
+from poolkv.integrations._versions import require_accepted
 
-require_known_version("sglang")
+require_accepted("sglang")
 # ruff: noqa: E402
 
 import torch
@@ -23,6 +23,7 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKOnlyPoolHost, MHATokenToKVPoolHost
 
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
+from poolkv.integrations.sglang import older
 from poolkv.integrations.sglang.events import PageEvents, are_wanted
 from poolkv.integrations.sglang.weights import watcher
 
@@ -67,7 +68,7 @@ class PoolKVStorage(HiCacheStorage):
         self.publishes_kv_events = are_wanted(config)
         self._events = PageEvents(self._cache) if self.publishes_kv_events else None
         self.kv_event_shard = config.tp_rank * config.attn_cp_size + config.attn_cp_rank
-        savers = 1 if config.is_rank_replicated else config.tp_size
+        savers = 1 if older.is_rank_replicated(config) else config.tp_size
         self.kv_event_shard_count = savers * config.attn_cp_size
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
@@ -245,7 +246,7 @@ def _is_shared(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> bool:
     """
     has_heads = isinstance(pool, MHATokenToKVPoolHost | MHATokenToKOnlyPoolHost)
     is_split = pool_name == PoolName.MAMBA or (pool_name.startswith(PoolName.DRAFT) and has_heads)
-    return bool(config.is_rank_replicated) and not is_split
+    return older.is_rank_replicated(config) and not is_split
 
 
 def _usable_lengths(transfer: PoolTransfer, present: list[bool]) -> set[int]:

@@ -16,7 +16,6 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import torch
-from sglang.srt.distributed.communication_op import control_request_all_gather_object
 from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.srt.runtime_context import get_parallel
 
@@ -25,6 +24,7 @@ from poolkv.integrations._digest import Weights, watch_packing
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
+from poolkv.integrations.sglang import older
 from poolkv.integrations.sglang.facts import (
     arguments,
     refuse_answers_beside_pages,
@@ -57,13 +57,16 @@ def register() -> None:
 
     hooks: dict[tuple[Any, str], Any] = {
         (Scheduler, "__init__"): _start,
-        (Scheduler, "_process_input_request"): _handle,
         (Scheduler, "clear_hicache_storage_wrapped"): _clear,
         (Scheduler, "flush_cache"): _flush,
         (Scheduler, "ingest_requests"): _ingest,
         (Scheduler, "run_batch"): _run,
         (HiCacheController, "_page_backup_or_log"): _back_up,
     }
+    if older.IS_OLDER:
+        hooks |= older.hooks_in_place_of(_handle)
+    else:
+        hooks[Scheduler, "_process_input_request"] = _handle
     # All or none, since SGLang only logs a hook that it cannot place. The backend refuses none.
     if all(hasattr(kind, method) for kind, method in hooks):
         for (kind, method), hook in hooks.items():
@@ -150,9 +153,7 @@ class Watcher:
         began = time.perf_counter()
         own, writes = _read_rank(scheduler.weight_updater)
         was_written, self._writes = _is_true_of_any_rank(writes != self._writes), writes
-        ranks = control_request_all_gather_object(
-            own and [own, self.facts_of_start, server_facts()]
-        )
+        ranks = _gather_from_ranks(own and [own, self.facts_of_start, server_facts()])
         old, name = self.name, None if None in ranks else fingerprint(ranks)
         with self._checked:
             if (name != old or was_written) and self._has_unchecked_pages:
@@ -182,6 +183,14 @@ def _is_true_of_any_rank(own: bool) -> bool:
     count = torch.tensor(int(own), device="cpu")
     torch.distributed.all_reduce(count, group=group.cpu_group)
     return bool(count)
+
+
+def _gather_from_ranks(own: object) -> list[object]:
+    group = get_parallel().tp_group
+    gathered = [own] * int(group.world_size)
+    if group.world_size > 1:
+        torch.distributed.all_gather_object(gathered, own, group.cpu_group)
+    return gathered
 
 
 def _our_backend(controller: Any) -> Any:
@@ -242,21 +251,21 @@ def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any
     watcher.check(scheduler)
 
 
-def _handle(handle: Callable[..., None], scheduler: Any, request: Any) -> None:
+def _handle(handle: Callable[..., Any], scheduler: Any, request: Any) -> Any:
     may_write = type(request).__name__ not in _READ_ONLY_REQUESTS
     if may_write:
         watcher.check_before_request(scheduler)
-    handle(scheduler, request)
+    answer = handle(scheduler, request)
     if may_write:
         watcher.check(scheduler)
+    return answer
 
 
 def _ingest(ingest: Callable[..., Any], scheduler: Any, *args: Any, **kwargs: Any) -> Any:
     watcher.check_for_backups(scheduler)
     _answer_clears(scheduler)
     # A paused loop hears of no backup's end, and one that had waited would forbid every flush.
-    is_paused = watcher.is_wanted and scheduler.pause_state.paused
-    if is_paused and scheduler.tree_cache.transfers_in_flight():
+    if watcher.is_wanted and older.is_paused_with_transfers(scheduler):
         scheduler.tree_cache.check_hicache_events()
     return ingest(scheduler, *args, **kwargs)
 

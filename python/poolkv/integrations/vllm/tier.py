@@ -8,9 +8,9 @@ import time
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from poolkv.integrations._versions import VLLM_FOR_THE_TIER, require_known_version
+from poolkv.integrations._versions import VLLM_FOR_THE_TIER, require_release
 
-require_known_version("vllm", VLLM_FOR_THE_TIER)
+require_release("vllm", VLLM_FOR_THE_TIER)
 # ruff: noqa: E402
 
 from vllm.v1.kv_offload.async_lookup import AsyncLookupManager

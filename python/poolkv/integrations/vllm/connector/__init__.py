@@ -1,5 +1,5 @@
 """A V1 connector that moves blocks between the pool and vLLM's paged KV cache."""
 
-from poolkv.integrations._versions import require_known_version
+from poolkv.integrations._versions import require_accepted
 
-require_known_version("vllm")
+require_accepted("vllm")

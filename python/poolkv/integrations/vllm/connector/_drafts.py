@@ -1,11 +1,9 @@
-"""vLLM 0.32's older runner skips the draft for a whole step, if any request is too long for it."""
+"""vLLM's older runner skips the draft for a whole step, if any request is too long for it."""
 
 from __future__ import annotations
 
 import math
 from typing import Any
-
-import vllm
 
 from poolkv.integrations.vllm.weights.facts import STATELESS_DRAFTS
 
@@ -15,7 +13,7 @@ def longest_drafted(config: Any) -> float:
     draft = config.speculative_config
     if not draft or draft.method in STATELESS_DRAFTS:
         return math.inf
-    if vllm.__version_tuple__ >= (0, 36) or config.use_v2_model_runner:
+    if getattr(config, "use_v2_model_runner", True):  # From vLLM 0.34 on, there is no other.
         return math.inf
     length = draft.draft_model_config.max_model_len or config.model_config.max_model_len
     return int(length - draft.num_speculative_tokens)

@@ -19,12 +19,12 @@ from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any
 
-import vllm
 from msgspec.structs import replace
 from vllm.v1.request import RequestStatus
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest
+from poolkv.integrations._versions import has_old_vllms_faults
 from poolkv.integrations.vllm.weights.hashes import has_unnameable_pages, rehash
 from poolkv.integrations.vllm.weights.watcher import Watcher
 
@@ -53,7 +53,7 @@ class Provenance:
         self._slots = config.lora_config.max_loras if config.lora_config else 0
         # Older CPU kernels give an adapter to all requests in a batch, if any of them has one.
         is_on_cpu = config.device_config.device_type == "cpu"
-        self._adapters_leak = self._slots and is_on_cpu and vllm.__version_tuple__ < (0, 36)
+        self._adapters_leak = self._slots and is_on_cpu and has_old_vllms_faults()
         self._has_other_connectors = config.kv_transfer_config.kv_connector != "PoolKVConnector"
         watcher.before_call = lambda: self._are_adapters_suspect or self.check_adapters()
         watcher.after_check = self._after_check
@@ -154,7 +154,7 @@ class Provenance:
     def _end_reservation(self, request: Any) -> None:
         """vLLM keeps room for all of it until it runs, and a load may never fit beside that."""
         self._scheduler._inflight_prefills.discard(request)
-        if vllm.__version_tuple__ >= (0, 36):
+        if hasattr(self._scheduler, "_unreserve_parked"):  # From vLLM 0.34 on.
             self._scheduler._unreserve_parked(request)
 
     def _must_wait(self, request: Any) -> bool:

@@ -9,6 +9,7 @@ from typing import Any
 import vllm.envs
 
 from poolkv.integrations._rotation import refuse_rotation_by_batch
+from poolkv.integrations._versions import has_old_vllms_faults
 from poolkv.integrations.vllm.weights.facts import STATELESS_DRAFTS
 from poolkv.integrations.vllm.weights.refusals import refuse_untrue_hashes
 
@@ -70,7 +71,7 @@ def check_config(config: Any) -> None:
         known = STATELESS_DRAFTS if is_through_lmcache else (*_PAGED_DRAFTS, *STATELESS_DRAFTS)
         require(method in known, f"it can speculate with {', '.join(known)}, but not with {method}")
     require(
-        vllm.__version_tuple__ >= (0, 36) or not config.aux_output_config.enabled,
+        not (has_old_vllms_faults() and config.aux_output_config.enabled),
         "with --enable-return-routed-experts, this vLLM ends at its first hit; use vLLM 0.36",
     )
     require(

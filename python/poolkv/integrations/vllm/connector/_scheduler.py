@@ -215,9 +215,9 @@ class SchedulerSide:
             )
             for index, manager in enumerate(self._tables.coordinator.single_type_managers)
         ]
-        # vLLM 0.36's hashes cover the tokens that a draft reads ahead, and 0.32's do not.
-        is_hashed = hasattr(self._config, "num_hash_lookahead_tokens")
-        lookahead = 0 if is_hashed else self._config.num_prefill_lookahead_tokens
+        # Before vLLM 0.35, a hash may leave out the tokens that a draft reads ahead.
+        hashed = getattr(self._config, "num_hash_lookahead_tokens", 0)
+        lookahead = max(0, self._config.num_prefill_lookahead_tokens - hashed)
         tokens = self._settings.chunk_tokens
         return Chunking(groups, tokens, self._pool.hash_block_size, lookahead)
 

@@ -21,7 +21,7 @@ def register() -> None:
 
     from poolkv.integrations._digest import watch_packing
     from poolkv.integrations.vllm.weights.facts import note_choices, server_facts
-    from poolkv.integrations.vllm.weights.hashes import mend_hashes
+    from poolkv.integrations.vllm.weights.hashes import mend_hashes, note_unjudged_fields
     from poolkv.integrations.vllm.weights.inputs import InputNames
     from poolkv.integrations.vllm.weights.planned import PlannedPages
     from poolkv.integrations.vllm.weights.refusals import (
@@ -68,10 +68,11 @@ def register() -> None:
             scheduler.poolkv_input_names = InputNames(scheduler.vllm_config)
 
     @functools.wraps(receive)
-    def announce_request(core: Any, *args: Any, **kwargs: Any) -> Any:
-        request, wave = receive(core, *args, **kwargs)
+    def announce_request(core: Any, as_sent: Any, *args: Any, **kwargs: Any) -> Any:
+        request, wave = receive(core, as_sent, *args, **kwargs)
         if input_names := getattr(core.scheduler, "poolkv_input_names", None):
             input_names.give_to(request)
+            note_unjudged_fields(request, as_sent)
         if on_arrival := getattr(core.scheduler, "poolkv_on_arrival", None):
             on_arrival(request)
         return request, wave

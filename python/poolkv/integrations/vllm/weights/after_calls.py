@@ -6,13 +6,14 @@ import pickle
 import uuid
 from typing import Any
 
-import vllm
 import vllm.envs
+
+from poolkv.integrations._versions import has_old_vllms_faults
 
 
 def drop_unread_answers(executor: Any, error: RuntimeError) -> None:
     """0.32 stops at the first rank's failure, and gives the others' answers to the next call."""
-    has_queues = vllm.__version_tuple__ < (0, 36) and hasattr(executor, "response_mqs")
+    has_queues = has_old_vllms_faults() and hasattr(executor, "response_mqs")
     if not (has_queues and str(error).startswith("Worker failed")):
         return
     mark = uuid.uuid4().hex

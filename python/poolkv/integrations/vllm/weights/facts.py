@@ -19,6 +19,7 @@ from vllm.plugins import DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_code, may_be_read
 from poolkv.integrations._files import digest_files
+from poolkv.integrations._judged import unjudged, variables_read_in
 from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations._versions import KEY_EPOCH
@@ -65,6 +66,8 @@ PARTS_NOT_IN_KEYS = (
     "shutdown_timeout",
     "watchdog_config",
 )
+# Of these it leaves out only the fields that harmless/vllm.txt lists.
+_JUDGED_PARTS = ("compilation_config", "parallel_config", "scheduler_config")
 _NOT_IN_KEYS = frozenset(
     {
         # Where the model came from.
@@ -107,6 +110,8 @@ _NOT_IN_KEYS = frozenset(
         "cache_hit_alignment_tokens",
         "hash_block_size",
         # How much memory there is, and where.
+        "_extensible_kv_cache_resolved",
+        "enable_extensible_kv_cache",
         "gpu_memory_utilization",
         "kv_cache_max_concurrency",
         "kv_cache_memory_bytes",
@@ -171,6 +176,7 @@ def server_facts(config: Any) -> dict[str, object]:
     facts["worker"] = plain(config.parallel_config.worker_cls)
     facts["scheduler"] = plain(config.scheduler_config.scheduler_cls)
     facts["passes"] = plain(config.compilation_config.inductor_passes)
+    facts["unjudged"] = _unjudged_settings(config)
     facts["generation"] = _generation_facts(config.model_config)
     facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:
@@ -180,6 +186,14 @@ def server_facts(config: Any) -> dict[str, object]:
         facts["draft"] = plain(speculation)
         facts["lookahead"] = config.num_prefill_lookahead_tokens
     return facts
+
+
+def _unjudged_settings(config: Any) -> object:
+    return {
+        name: plain(getattr(part, name, None))
+        for part in (getattr(config, each) for each in _JUDGED_PARTS)
+        for name in unjudged("vllm", (field.name for field in dataclasses.fields(part)))
+    }
 
 
 def _generation_facts(model: Any) -> object:
@@ -236,7 +250,8 @@ def worker_facts(worker: Any) -> object:
         if hasattr(layer, "get_attn_backend")
     }
     code = digest_code("vllm", DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
-    listed = vllm.envs.compile_factors()
+    read = {*variables_read_in(Path(vllm.__file__).parent), *vllm.envs.environment_variables}
+    listed = {*vllm.envs.compile_factors(), *unjudged("vllm", read)}
     variables = {
         name: each
         for name, each in os.environ.items()

@@ -1,7 +1,7 @@
 """Mends the hashes that vLLM would give to pages of which they are not true.
 
 It takes a row of embeddings for token 0, and names it by its bytes, whatever their type. It leaves
-out the arguments that a caller may pass to a model.
+out the arguments that a caller may pass to a model, and perhaps a field that a later build adds.
 
 And the pages of some requests have no true hash at all. No other request may find these, or they
 would be saved with it.
@@ -9,14 +9,17 @@ would be saved with it.
 
 from __future__ import annotations
 
+import functools
 import json
 import uuid
 from itertools import pairwise
 from typing import Any
 
+import msgspec
 from vllm.v1.core import kv_cache_utils
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._judged import unjudged
 
 # Any other of a request's `extra_args` is in its hashes, since a model may compute from it.
 _HARMLESS_ARGUMENTS = (
@@ -57,6 +60,29 @@ def _seed_of(hash_function: Any) -> Any:
     if hash_function in kv_cache_utils._NON_CRYPTO_HASH_FUNCTIONS:
         return _vllms_seed_of(hash_function)
     return kv_cache_utils.DEFAULT_NONE_HASH_SEED
+
+
+def note_unjudged_fields(request: Any, as_sent: Any) -> None:
+    """Those that are set, and of which nobody has judged whether they decide a page."""
+    parts = (as_sent, request.sampling_params, request.pooling_params)
+    request.poolkv_unjudged = {
+        f"{type(part).__name__}.{name}": value
+        for part in parts
+        for name, default in _unjudged_defaults(part.__class__).items()
+        if type(value := getattr(part, name)) is not type(default) or value != default
+    }
+
+
+@functools.cache
+def _unjudged_defaults(kind: type) -> dict[str, object]:
+    if not unjudged("vllm", getattr(kind, "__struct_fields__", ())):
+        return {}
+    fields = {each.name: each for each in msgspec.structs.fields(kind)}
+    return {name: _default_of(fields[name]) for name in unjudged("vllm", fields)}
+
+
+def _default_of(field: Any) -> object:
+    return field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
 
 
 def has_unnameable_pages(request: Any) -> bool:
@@ -101,7 +127,13 @@ def _free_arguments(request: Any) -> str | None:
     sampling = request.sampling_params
     given = (sampling.extra_args if sampling else request.pooling_params.extra_kwargs) or {}
     free = {name: each for name, each in given.items() if name not in _HARMLESS_ARGUMENTS}
+    if fields := getattr(request, "poolkv_unjudged", None):
+        return _text_of([free, fields])
+    return _text_of(free) if free else None
+
+
+def _text_of(arguments: object) -> str:
     try:
-        return json.dumps(free, sort_keys=True) if free else None
+        return json.dumps(arguments, sort_keys=True)
     except (TypeError, ValueError, RecursionError):  # Such as a tensor, whose text is abridged.
         return uuid.uuid4().hex

@@ -13,10 +13,10 @@ from dataclasses import replace
 from typing import Any
 
 import torch
-import vllm
 from vllm.distributed.ec_transfer.ec_connector.utils import PlaceholderMetadataResolver
 from vllm.utils.jsontree import json_map_leaves
 
+from poolkv.integrations._versions import has_old_vllms_faults
 from poolkv.integrations.vllm.weights.hashes import rehash
 
 
@@ -39,7 +39,7 @@ class InputNames:
         """
         told = request.kv_transfer_params
         is_sent = not self._is_alone and isinstance(told, dict) and told.get("do_remote_prefill")
-        if is_sent or vllm.__version_tuple__ >= (0, 36):
+        if is_sent or not has_old_vllms_faults():
             return
         for feature in request.mm_features:
             if not self._is_shown(feature):

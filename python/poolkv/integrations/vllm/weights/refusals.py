@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-import vllm
+from poolkv.integrations._versions import has_old_vllms_faults
 
 # By architecture: a prompt with more images than this has each of them tiled in another way.
 _MOST_IMAGES_TILED_ALIKE = {"DeepseekVLV2ForCausalLM": 2, "H2OVLChatModel": 1}
@@ -78,7 +78,7 @@ def refuse_untrue_hashes(config: Any) -> None:
         ),
     }
     _refuse("blocks", untrue)
-    if vllm.__version_tuple__ < (0, 36):
+    if has_old_vllms_faults():
         _refuse_two_tilings(config.model_config)
 
 
@@ -88,7 +88,7 @@ def refuse_half_copied_pages(scheduler: Any) -> None:
         "a hit may end within a page, and this vLLM then copies only a part of that page; use vLLM "
         "0.36, or leave out --prefix-match-unit"
     )
-    if vllm.__version_tuple__ < (0, 36):
+    if has_old_vllms_faults():
         _refuse("blocks", {reason: scheduler.kv_cache_manager.coordinator.enable_partial_hash_hits})
 
 
@@ -102,7 +102,7 @@ def _may_split_what_looks_ahead(config: Any) -> bool:
     """As Gemma 3's images do, but not on the CPU, whose attention always looks back."""
     if not config.model_config.is_mm_prefix_lm or config.device_config.device_type == "cpu":
         return False
-    return vllm.__version_tuple__ < (0, 36) or not config.scheduler_config.disable_chunked_mm_input
+    return has_old_vllms_faults() or not config.scheduler_config.disable_chunked_mm_input
 
 
 def _refuse_two_tilings(model: Any) -> None:

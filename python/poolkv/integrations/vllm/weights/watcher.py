@@ -27,10 +27,11 @@ from poolkv.integrations.vllm.weights.quarantine import Quarantine
 from poolkv.integrations.vllm.weights.refusals import engines_behind_a_block, refuse_unseen_weights
 from poolkv.integrations.vllm.weights.resets import Reset, Resets
 
+_EMPTY_STEPS = ("execute_dummy_batch", "probe_forward")
 # Any other call to the workers may have changed the weights, whatever it is called.
 _READ_ONLY_CALLS = (
+    *_EMPTY_STEPS,
     "check_health",
-    "execute_dummy_batch",
     "execute_model",
     "flush_aux_output",
     "list_loras",
@@ -166,7 +167,7 @@ class Watcher:
         if self._agreed and method == "synchronize_device":
             if self.scheduler.pause_state != PauseState.UNPAUSED:
                 self._agreed = None  # A pause is complete, on all engines.
-        elif self._agreed and method == "execute_dummy_batch":
+        elif self._agreed and method in _EMPTY_STEPS:
             self._poll_check()
             self._check_if_due()  # Its experts are about to compute for the other engines.
         try:

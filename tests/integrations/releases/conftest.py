@@ -1,0 +1,6 @@
+import os
+from importlib.metadata import version
+
+# From 0.34 on, vLLM prepares a step's inputs with Triton even on a CPU. Its interpreter will do.
+if tuple(map(int, version("vllm").split(".")[:2])) >= (0, 34):
+    os.environ |= {"CUDA_VISIBLE_DEVICES": "", "TRITON_INTERPRET": "1"}
