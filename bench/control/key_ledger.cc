@@ -10,7 +10,9 @@ constexpr size_t kEndedInARow = 8;
 }  // namespace
 
 Checksum KeyLedger::checksum(const Digest& key, WriteId value) {
-  return {static_cast<uint32_t>(scramble(key.low + scramble(value.sequence) + raw(value.writer)))};
+  const uint64_t bits = scramble(key.low + scramble(value.sequence) + raw(value.writer));
+  // A shard withholds a value whose second CRC is zero until its holders have read it.
+  return {static_cast<uint32_t>(bits), static_cast<uint32_t>(bits >> 32) | 1U};
 }
 
 KeyLedger::Entry KeyLedger::entry(uint64_t key) const {
