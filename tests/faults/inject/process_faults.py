@@ -197,5 +197,5 @@ def starve_masters(rig: Rig):
 def fill_pools(rig: Rig):
     """Not healed here, since deletes can be refused until every other fault is."""
     rig.has_ballast = True
-    audit.fill(rig.stores)
+    audit.fill(rig.stores, rig.ballast_slots)
     yield rig.cluster.owners

@@ -33,6 +33,7 @@ class Rig:
         self.unlucky_machine: str | None = None
         self.reclaims_disks = False  # For runs in which disks miss the restarts of most masters.
         self.has_ballast = False
+        self.ballast_slots = contextlib.ExitStack()
         self.faults_in_force: list[str] = []  # From their start until they are wholly healed.
         self.passed_over: Counter[str] = Counter()  # How often each fault was unsuitable.
         self._busy: set[Process] = set()
@@ -182,8 +183,9 @@ class Rig:
         audit.read(store, STEADY + self.random.sample(COLD, 200))
 
     def _drop_ballast(self) -> None:
-        """No fleet is healthy while pins fill its pools."""
+        """No fleet is healthy while pins and slots fill its pools."""
         if self.has_ballast:
+            self.ballast_slots.close()
             self.cluster.await_leaders()
             audit.delete(self.stores[0], BALLAST)
             self.has_ballast = False

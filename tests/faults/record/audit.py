@@ -100,16 +100,26 @@ def differs(store: RecordedStore, key: str, value: bytes) -> str | None:
     return None if view is not None and bytes(view) == value else f"{key} is not what was put"
 
 
-def fill(stores: list[RecordedStore]) -> int:
-    """Pins values until every owner refuses one, and counts them."""
-    keys, writers, saved = iter(BALLAST), list(stores), 0
+def fill(stores: list[RecordedStore], slots: contextlib.ExitStack) -> None:
+    """Pins values until every owner refuses one. Open slots take what the limit on pins leaves."""
+    keys, writers = iter(BALLAST), list(stores)
     while writers:
         for store in list(writers):
-            if store.put([next(keys)], [fresh_value(BALLAST_BYTES)], pin=True) == ["ok"]:
-                saved += 1
-            else:
+            if store.put([next(keys)], [fresh_value(BALLAST_BYTES)], pin=True) != ["ok"]:
                 writers.remove(store)
-    return saved
+    for store in stores:
+        while spend_budget_on_slots(store, slots):
+            pass
+
+
+def spend_budget_on_slots(store: RecordedStore, slots: contextlib.ExitStack) -> bool:
+    """Reserves through a new client. Says whether its budget has ended before the pool's room."""
+    try:
+        client = slots.enter_context(poolkv.connect(store.socket, timeout=store.timeout))
+        while True:
+            slots.enter_context(client.reserve(BALLAST[0], BALLAST_BYTES, timeout=store.timeout))
+    except poolkv.Error as error:
+        return "budget" in str(error)
 
 
 def check_pins_make_way(store: RecordedStore, sizes):
