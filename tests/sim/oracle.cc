@@ -62,6 +62,7 @@ void Oracle::on_founding() {
 }
 
 void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
+  roots_format_ = std::max(roots_format_, format_of(entry));
   const auto take = [&](const master::RootCommand& command) {
     const master::RootEffect effect = fleet_.apply(index, command);
     const master::FleetState::Facts& facts = fleet_.facts();

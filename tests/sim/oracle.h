@@ -72,6 +72,7 @@ class Oracle {
   void on_founding();
   protocol::FleetId fleet() const { return fleet_.id(); }
   Format format() const;  // Of the shard that has the oldest.
+  Format roots_format() const { return roots_format_; }
   // Whether an operator accounts for the end of this disk, owner or fleet.
   bool was_retired(MasterId disk) const { return retired_.contains(disk); }
   bool was_removed(Member owner) const { return removed_.contains(owner); }
@@ -192,6 +193,7 @@ class Oracle {
   std::set<uint32_t> damaged_checksums_;
   std::set<std::pair<std::string, uint32_t>> harmed_on_disks_;
   master::FleetState fleet_;
+  Format roots_format_ = kOldestFormat;
   std::map<Incarnation, protocol::OwnerIdentity> identities_;
   std::map<Incarnation, protocol::PoolId> pools_;
   std::set<WriteId> unmovable_;
