@@ -131,9 +131,13 @@ def test_what_an_operator_has_given_up_stays_gone(start_cluster: Start, why: str
     (owner,) = fleet.owners
     put_all(fleet)
     shut_down([owner])
-    fleet.tool("remove", "--force", owner.name)
+    if why == "removed":
+        fleet.tool("remove", "--force", owner.name)
     for flags in (["--fresh"] * (why == "fresh"), []):
         owner.restart(owner.argv + flags)
+        if flags:
+            wait_until(lambda: "has the last copies" in owner.log(), "it waits for the operator")
+            fleet.tool("remove", "--force", owner.name)
         fleet.tool("wait", owner.name)
         assert not any(contents(owner, VALUES | PINS).values())
         shut_down([owner])

@@ -114,16 +114,22 @@ def test_a_stop_evicts_nothing_from_a_small_disk_beside_a_large_one(start_cluste
         lambda: small.is_ready() and metric(small, 'disk_state{state="working"}'), "it works"
     )
     values = {f"{number}": payload(number, 64 * KIB) for number in range(48)}
-    with fleet.connect(0) as store:
-        for key, value in values.items():
-            put_eventually(store, key, value)
-        wait_until(lambda: sum(map(bool, map(store.where, values))) < 16, "1 MiB bounds both")
-        time.sleep(1)  # Until every eviction has committed.
-        kept = {key: value for key, value in values.items() if store.where(key)}
-    assert len(kept) >= 12
-    shut_down(fleet.owners)
-    boot(fleet.owners)
-    assert contents(large, kept) == kept
+    with fleet.following_events() as events:
+        with fleet.connect(0) as store:
+            for key, value in values.items():
+                put_eventually(store, key, value)
+            wait_until(lambda: sum(map(bool, map(store.where, values))) < 16, "1 MiB bounds both")
+            time.sleep(1)  # Until every eviction has committed.
+            kept = {key: value for key, value in values.items() if store.where(key)}
+        assert len(kept) >= 12
+        shut_down(fleet.owners)
+        boot(fleet.owners)
+        assert contents(large, values) == dict.fromkeys(values) | kept
+        wait_until(
+            lambda: sum(each["event"] == "eviction" for each in events()) == 48 - len(kept),
+            "each of the others is told as an eviction",
+        )
+        assert not {"loss", "gap"} & {each["event"] for each in events()}
 
 
 def test_a_drain_takes_the_place_of_a_holder_that_has_shut_down(start_cluster: Start) -> None:

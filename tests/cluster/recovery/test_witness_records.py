@@ -18,7 +18,7 @@ from roll_calls import assert_none_elects, awaited
 import poolkv
 from harness import PATIENCE, Node, metric, put_eventually, read, wait_until
 from hosts import Hosts
-from reboots import Start, boot, contents, put_on_disks, start_with_disks
+from reboots import Start, boot, contents, put_on_disks, shut_down, start_with_disks
 from volumes import private_mounts
 
 CALLS = ["put", "pin", "delete", "clear"]
@@ -152,6 +152,10 @@ def test_owners_serve_while_their_state_folders_hang(fleet: ChangingFleet, memor
         )
         assert fleet.gets() == {"saved": len(KEYS)}
 
+        errors = fleet.writer.put_many(KEYS, [b"pinned"] * len(KEYS), pin=True, timeout=5)
+        assert {type(error) for error in errors} == {poolkv.OutcomeUnknown}
+        assert fleet.gets() == {"pinned": len(KEYS)}  # Only their acknowledgements have waited.
+
 
 def test_overwrites_go_on_while_the_volume_of_the_disk_and_the_record_hangs(
     start_cluster: Start,
@@ -217,12 +221,20 @@ def test_a_record_that_cannot_be_read_is_not_taken_for_empty(
 def test_a_file_beside_the_socket_makes_one_start_fresh(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", owners=1)
     (owner,) = fleet.owners
+    put_on_disks(fleet, [("earlier", b"value")])
+    shut_down([owner])  # So the root knows of its disk, and guards its last copies.
+    boot([owner])
+    fleet.tool("wait")
     Path(f"{owner.socket}.fresh").touch()
     for key, left in (("first", None), ("second", b"value")):
         put_on_disks(fleet, [(key, b"value")])
         wait_until(lambda: metric(owner, "pool_kept"), "the pool is kept")
         crash([owner])
         boot([owner])
+        if left is None:
+            wait_until(lambda: "has the last copies" in owner.log(), "it waits for the operator")
+            assert "dropping the kept pool" in owner.log()
+            fleet.tool("remove", "--force", owner.name)
         assert contents(owner, [key]) == {key: left}
 
 
