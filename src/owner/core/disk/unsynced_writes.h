@@ -21,7 +21,6 @@ class UnsyncedWrites {
   bool is_durable(DiskRowId row) const {
     return are_trusted() && !written_.contains(row) && !covered_.contains(row);
   }
-  bool has_failed_latest_sync() const { return has_failed_; }
   // Whether the next good sync would leave every copy durable.
   bool are_trusted() const {
     return !has_failed_ && doubted_.empty() && due_.empty() && being_read_ == 0;
