@@ -45,5 +45,8 @@ last copies that are only in memory.
 A holder that has died counts as live for 1.5 s, also after the masters have restarted. Its disk is still awaited, and is
 guarded in turn.
 
+The root knows that an owner has a disk by its mark, or by its shutdown. So a new disk is not guarded until the root has
+committed its first mark, which takes a second or two. An old test of `--fresh` went on passing for that reason.
+
 An unusable or blank disk needs no guard. Its owner registers as an heir, and the predecessors stay awaited until
 [no shard owes them anything](room-for-pins.md).
