@@ -329,8 +329,9 @@ void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settin
 void OwnerProcess::on_refused(std::string_view reason) {
   world_.log(name() + " is refused: " + std::string(reason));
   // One that is astray may have started afresh under false masters, and been labelled by them.
-  world_.require(drive_ && (drive_->is_fresh() || is_astray()),
-                 name() + " is refused though it has kept its disk");
+  world_.require(
+      drive_ && (drive_->is_fresh() || is_astray()),
+      name() + (drive_ ? " is refused though it has kept its disk" : " has no disk to leave"));
   after(0ms, [this] {
     for (MasterProcess* master : cluster_.masters) {
       if (master->is_running() && !master->is_paused() && master->status().leads_root) {
