@@ -21,7 +21,7 @@ tests and models after b807402b. The tests of clients, older releases, kept pool
 | `test_owners_serve_while_their_state_folders_hang` | Plain puts and pins wait for the witness record. 0.3 acknowledged them after 250 ms. | Readiness, saves and reads. Added: the original pinned puts, which must be unknown and yet take effect. |
 | Those of pins that move on a disk, and of bugs 820, 840 and 822 | Values never move. | Every old pin, in its old place, through the same power cuts. |
 | Those of bug 811, and two of stops without masters | A sound disk stops without anybody's word. | All is on the closed disk, `remove` refuses, and every pin is read back. |
-| `WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther` | A last resort comes after ten seconds. It went within five. | It goes, and the time is bounded on both sides. |
+| `WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther` | A last resort comes after ten seconds, and a master's farewell. It went within five, without one. | It goes, and the time is bounded on both sides. |
 | `PinsBesideABadDisk` | Former holders. | More: both old disks keep every row. |
 | The simulator's `has` | A former holder's intact row counts as its copy. | No former may be left in a healed fleet, but for a pin that no other disk can take. |
 | Tests that pin over 80%, and that of bug 70 | The limit on pins. | The same shares and verdicts, reached by retiring a spare machine. |
@@ -32,8 +32,12 @@ The rest lost only their marks, or changed in names and set-up. `grants.pml` cha
 no seed has left CI. Every sabotage switch is used in `src/` and named by a test whose filter matches something, and those
 that went did so with their code. That was searched for, not run.
 
-`WithoutMastersNoRecordCountsThatIsOlderThanADeath` had been deleted with no rule to outdate it. The other reader
-restores it: see [the stops](stops.md).
+## Looser, and hiding a loss
+
+`WithoutMastersNoRecordCountsThatIsOlderThanADeath` had been deleted, and failed when it was put back. An owner without a
+disk, cut off from the masters, went on the word of a holder with a sound disk. But that holder may have been replaced
+and released unawares, and its successor lost. The simulator's story `kDismissed` missed it, since its holder has no
+disk. With a disk, and no farewell, 7 of 70 seeds lost the value. This is bug 995, which was open when the reading ended.
 
 ## The rows that left the table of bugs
 
