@@ -55,3 +55,17 @@ def test_blocks_count_only_while_the_engine_has_their_weights(router, start_hear
         engine.executor.add_to_weights(change)
         engine.run(TOKENS[:2])
         wait_until(lambda: len(router.blocks_in(POOL)) == pages, f"{pages} pages are there")  # noqa: B023
+
+
+def test_after_a_clear_the_pools_blocks_are_announced_again_and_none_is_removed(
+    router, start_heard
+):
+    engine = start_heard()
+    engine.run(TOKENS)
+    wait_until(lambda: len(router.blocks_in(POOL)) == PAGES, "the pool's blocks are announced")
+    router.clears = 0
+    forget_and_step(engine)
+    wait_until(
+        lambda: len(router.blocks_in(POOL)) == PAGES and router.clears, "they are announced again"
+    )
+    assert router.unknown_removals[POOL] == 0

@@ -1,6 +1,6 @@
 """A router's picture of one engine, from its KV events alone. It knows nothing of poolkv."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Any
 
@@ -21,6 +21,7 @@ class Subscriber:
         self._socket.bind(endpoint)
         self.config = {"enable_kv_cache_events": True, "publisher": "zmq", "endpoint": endpoint}
         self.clears = 0
+        self.unknown_removals: Counter[str] = Counter()  # By medium. Routers warn of each.
         self._media: dict[str, dict[tuple[int, Any], dict[str, Any]]] = defaultdict(dict)
 
     def wait_until_it_hears(self, reset_and_step: Callable[[], object]) -> None:
@@ -58,7 +59,8 @@ class Subscriber:
                 }
         elif isinstance(event, BlockRemoved):
             for block_hash in event.block_hashes:
-                self._media[event.medium].pop((event.group_idx, block_hash), None)
+                if not self._media[event.medium].pop((event.group_idx, block_hash), None):
+                    self.unknown_removals[event.medium] += 1
         else:
             self._media.clear()
             self.clears += 1

@@ -7,7 +7,8 @@ import pickle
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any, NamedTuple
@@ -46,7 +47,6 @@ class _Block:
     weights: str | None
     event: bytes  # Pickled, since a list of tokens takes ten times the memory.
     last_seen: float
-    is_announced: bool = False
 
 
 class Residency:
@@ -66,6 +66,8 @@ class Residency:
         self._publish = publish
         self._waiting: deque[Iterable[Watched]] = deque(maxlen=_MOST_WAITING_REQUESTS)
         self._blocks: dict[tuple[Name, ...], _Block] = {}
+        self._announced: set[tuple[Name, ...]] = set()  # Those that routers know of.
+        self._announcing = threading.Lock()  # Held from a change of that set until it is published.
         self._announced_for: str | None = None
         self._must_start_over = False
         self._is_closed = threading.Event()
@@ -75,8 +77,15 @@ class Residency:
         """They are gone through later, on the other thread."""
         self._waiting.append(blocks)
 
+    @contextmanager
+    def clearing(self) -> Iterator[None]:
+        """Within it, tell routers to forget all blocks. Those still here are announced again."""
+        with self._announcing:
+            self._announced.clear()
+            yield
+
     def announce_again(self) -> None:
-        """After the engine has told routers to forget all of its blocks."""
+        """Removes each block first, for an engine that passes on no announcement twice."""
         self._must_start_over = True
 
     def close(self) -> None:
@@ -119,21 +128,28 @@ class Residency:
         forget_after: float = float("inf"),
     ) -> None:
         for first in range(0, len(watched), _BLOCKS_AT_ONCE):
-            some, changes, now = (
-                watched[first : first + _BLOCKS_AT_ONCE],
-                Changes(),
-                time.monotonic(),
-            )
+            some, now = watched[first : first + _BLOCKS_AT_ONCE], time.monotonic()
             found = iter(self._cache.contains_locally([name for names in some for name in names]))
+            here = set()
             for names in some:
                 block, flags = self._blocks[names], [*islice(found, len(names))]
-                is_here = weights is not None and block.weights == weights and all(flags)
-                if is_here != block.is_announced:
-                    block.is_announced = is_here
-                    (changes.came if is_here else changes.left).append(pickle.loads(block.event))
-                if is_here:
+                if weights is not None and block.weights == weights and all(flags):
+                    here.add(names)
                     block.last_seen = now
-                elif now - block.last_seen >= forget_after:
+            self._announce(some, here)
+            for names in some:
+                if names not in here and now - self._blocks[names].last_seen >= forget_after:
                     del self._blocks[names]
+
+    def _announce(self, some: list[tuple[Name, ...]], here: set[tuple[Name, ...]]) -> None:
+        changes = Changes()
+        with self._announcing:
+            for names in some:
+                if names in here and names not in self._announced:
+                    self._announced.add(names)
+                    changes.came.append(pickle.loads(self._blocks[names].event))
+                elif names not in here and names in self._announced:
+                    self._announced.remove(names)
+                    changes.left.append(pickle.loads(self._blocks[names].event))
             if changes.left or changes.came:
                 self._publish(changes)

@@ -71,6 +71,7 @@ def test_a_subscribers_picture_follows_saves_loads_and_evictions(host: Host) -> 
     assert host.server.complete(tokens).cached_tokens == 1024
     wait_until(lambda: host.router.blocks_in(POOL) and host.router.clears, "it has had to forget")
     host.wait_until_both_have(tokens, [True] * 4)
+    assert host.router.unknown_removals[POOL] == 0
 
     # The server is idle from here on.
     host.store.delete(keys[2], PATIENCE)

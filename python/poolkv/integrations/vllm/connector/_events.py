@@ -5,6 +5,7 @@ from __future__ import annotations
 import copy
 import time
 from collections.abc import Iterator
+from contextlib import nullcontext
 from functools import partial
 from typing import Any
 
@@ -53,9 +54,9 @@ class PoolEvents:
         self._residency.close()
 
     def _on_vllms_events(self, batch: KVEventBatch) -> None:
-        self._publish(batch)
-        if AllBlocksCleared in map(type, batch.events):
-            self._residency.announce_again()
+        is_clear = AllBlocksCleared in map(type, batch.events)
+        with self._residency.clearing() if is_clear else nullcontext():
+            self._publish(batch)
 
     def _tell_of(self, changes: Changes) -> None:
         removals = [
