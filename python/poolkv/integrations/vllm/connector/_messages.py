@@ -48,6 +48,8 @@ class Report(KVConnectorWorkerMetadata):
     """From a worker to the scheduler."""
 
     ended_saves: Counter[int]  # On how many ranks each has ended.
+    unsaved_values: int = 0  # Of those saves, on all ranks together.
 
     def aggregate(self, other: Report) -> Report:
-        return Report(self.ended_saves + other.ended_saves)
+        unsaved = self.unsaved_values + other.unsaved_values
+        return Report(self.ended_saves + other.ended_saves, unsaved)

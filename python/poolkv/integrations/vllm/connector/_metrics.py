@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import logging
+import time
 from collections import deque
 from collections.abc import Sequence
 from enum import StrEnum, auto
@@ -15,6 +17,11 @@ from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
 )
 
 from poolkv.integrations._cache import Block, Deadline, Name, TaggedCache
+from poolkv.integrations.vllm.connector._saves import Drop
+
+_WARN_EVERY_SECONDS = 10.0  # For each reason to drop saves.
+
+_log = logging.getLogger("vllm.poolkv")
 
 
 class Outcome(StrEnum):
@@ -36,6 +43,7 @@ _COUNTERS = {
     "requests": ("Requests, by whether they hit in poolkv or why not.", "outcome", [*Outcome]),
     "bytes": ("Bytes that all ranks have loaded from poolkv, or saved to it.", *_DIRECTIONS),
     "failed_values": ("Values that a rank tried in vain to load or save.", *_DIRECTIONS),
+    "dropped_saves": ("Values that were computed and not saved.", "reason", [*Drop]),
 }
 _WAITS = "lookup", "load", "saves"
 # From a lookup's usual time to beyond the default timeout.
@@ -71,9 +79,18 @@ class Recorder:
 
     def __init__(self) -> None:
         self._notes: deque[tuple[str, float]] = deque()
+        self._warn_at = dict.fromkeys(Drop, 0.0)
 
     def note(self, series: str, amount: float) -> None:
         self._notes.append((series, amount))
+
+    def note_dropped(self, why: Drop, values: int) -> None:
+        if values == 0:
+            return
+        self.note(f"dropped_saves/{why}", values)
+        if (now := time.monotonic()) >= self._warn_at[why]:
+            self._warn_at[why] = now + _WARN_EVERY_SECONDS
+            _log.warning("poolkv drops saves (%s): see vllm:poolkv_dropped_saves_total", why)
 
     def take(self) -> Stats | None:
         data: dict[str, list[float]] = {}

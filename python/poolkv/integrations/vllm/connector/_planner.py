@@ -7,13 +7,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from poolkv.integrations.vllm.connector._backlog import Backlog
 from poolkv.integrations.vllm.connector._chunks import Chunking
 from poolkv.integrations.vllm.connector._drafts import longest_drafted
 from poolkv.integrations.vllm.connector._foreign import ForeignPages
 from poolkv.integrations.vllm.connector._lookups import Found
 from poolkv.integrations.vllm.connector._messages import Value
 from poolkv.integrations.vllm.connector._rules import Everything
-from poolkv.integrations.vllm.connector._saves import Saves
+from poolkv.integrations.vllm.connector._saves import Drop, Saves
 from poolkv.integrations.vllm.connector._snapshots import Snapshots
 from poolkv.integrations.vllm.weights.watcher import Watcher
 
@@ -25,6 +26,7 @@ class _Saving:
     in_pool: Found
     next_chunk: int
     awaited: list[bytes] | None  # The names of its values, if its answer is to wait for them.
+    whole_chunks: int = 0  # After its last step. Those from `next_chunk` on have found no room.
 
 
 class SavePlanner:
@@ -45,7 +47,8 @@ class SavePlanner:
         self._is_forbidden = is_forbidden
         # A draft of several modules writes its last few tokens again.
         self._unsettled_tokens = max(0, watcher.config.num_prefill_lookahead_tokens - 1)
-        self._snapshots = Snapshots(watcher, self._save_snapshots)
+        self._snapshots = Snapshots(watcher, self._save_snapshot)
+        self._backlog = Backlog(watcher.scheduler, saves, foreign)
         self._requests: dict[str, _Saving] = {}
 
     def begin(self, request: Any, prefix: bytes, in_pool: Found, is_awaited: bool) -> None:
@@ -69,10 +72,13 @@ class SavePlanner:
         self._requests.pop(request_id, None)
 
     def needs_a_step(self) -> bool:
-        return not self._snapshots.is_empty()
+        return not self._snapshots.is_empty() or self._backlog.can_move()
 
     def on_step(self, step: Any) -> None:
         self._leave_out_if_undrafted(step.num_scheduled_tokens)
+        if self._is_forbidden():
+            self._backlog.discard()
+        self._backlog.move()
         for request_id, tokens in step.num_scheduled_tokens.items():
             if saving := self._saving(request_id):
                 self._save_chunks(saving, saving.request.num_computed_tokens + tokens)
@@ -82,8 +88,9 @@ class SavePlanner:
                     self._consider(saving, group, page_id, tokens)
 
     def on_finished(self, request: Any) -> None:
-        """vLLM caches a state from within the reply as it frees the pages, and tells nobody."""
         if saving := self._saving(request.request_id):
+            self._leave_to_backlog(saving)
+            # vLLM caches a state from within the reply as it frees the pages, and tells nobody.
             for group in self._chunking.snapshots:
                 table = self._tables.get_blocks(request.request_id).blocks[group]
                 size = self._chunking.groups[group].page_tokens
@@ -123,50 +130,66 @@ class SavePlanner:
             saving.awaited.append(name)
         return name
 
-    def _room(self, saving: _Saving) -> float:
-        """In pages. A request that waits for its saves may as well keep its own until then."""
-        return self._saves.room() if saving.awaited is None else math.inf
-
     def _save_chunks(self, saving: _Saving, computed_tokens: int) -> None:
         """Those that will be whole after this step, in the groups that keep tokens."""
-        request, chunking = saving.request, self._chunking
-        whole = (computed_tokens - self._unsettled_tokens) // chunking.tokens
+        whole = (computed_tokens - self._unsettled_tokens) // self._chunking.tokens
         # Speculated tokens have no hashes.
-        chunks = range(saving.next_chunk, min(whole, chunking.hashed_chunks(request)))
-        if not chunks:
-            return
-        tables = self._tables.get_blocks(request.request_id).blocks
-        room = self._room(saving)
+        whole = min(whole, self._chunking.hashed_chunks(saving.request))
+        # A request that waits for its saves may as well keep its own pages until then.
+        room = self._saves.room() if saving.awaited is None else math.inf
         values: list[Value] = []
         held: list[Any] = []
-        for chunk in chunks:
-            if len(held) >= room:
-                break  # A later step goes on from here.
-            saving.next_chunk = chunk + 1
-            for index, group in enumerate(chunking.groups):
-                is_in_pool = group.rule == Everything() and chunk < saving.in_pool.shared
-                if is_in_pool or index in chunking.snapshots:
-                    continue
-                name = self._name_to_save(saving, chunk, index)
-                pages = [tables[index][each] for each in chunking.page_indices(index, chunk)]
-                if pages and not self._saves.has(name) and not any(page.is_null for page in pages):
-                    values.append(Value(name, index, [page.block_id for page in pages]))
-                    held += pages
+        while saving.next_chunk < whole and len(held) < room:  # A later step goes on from there.
+            for value, pages in self._take_next_chunk(saving):
+                values.append(value)
+                held += pages
+        saving.whole_chunks = whole
         if values:
             self._saves.add(values, held)
+
+    def _leave_to_backlog(self, saving: _Saving) -> None:
+        """The chunks that have found no room, of a request that will have no later step."""
+        # One that was preempted has no pages, and no computed tokens.
+        computed = saving.request.num_computed_tokens // self._chunking.tokens
+        while saving.next_chunk < min(saving.whole_chunks, computed):
+            for value, pages in self._take_next_chunk(saving):
+                self._backlog.add(value, pages)
+
+    def _take_next_chunk(self, saving: _Saving) -> list[tuple[Value, list[Any]]]:
+        """Its values that need a save, each with its pages."""
+        chunking, chunk = self._chunking, saving.next_chunk
+        saving.next_chunk += 1
+        tables = self._tables.get_blocks(saving.request.request_id).blocks
+        found = []
+        for index, group in enumerate(chunking.groups):
+            is_in_pool = group.rule == Everything() and chunk < saving.in_pool.shared
+            if is_in_pool or index in chunking.snapshots:
+                continue
+            name = self._name_to_save(saving, chunk, index)
+            pages = [tables[index][each] for each in chunking.page_indices(index, chunk)]
+            if not pages or self._saves.has(name):
+                continue
+            if not any(page.is_null for page in pages):
+                found.append((Value(name, index, [page.block_id for page in pages]), pages))
+            elif chunk < saving.whole_chunks:  # Its window has moved on while it had no room.
+                self._saves.on_dropped(Drop.PAGES_REUSED, 1)
+        return found
 
     def _consider(self, saving: _Saving, group: int, page_id: int, tokens: int) -> None:
         chunks, rest = divmod(tokens, self._chunking.tokens)
         is_in_pool = chunks in (saving.in_pool.hit, saving.in_pool.saved)
-        if rest or is_in_pool or self._room(saving) <= 0:
+        if rest or is_in_pool:
             return
         if chunks <= self._chunking.hashed_chunks(saving.request):
             name = self._name_to_save(saving, chunks - 1, group)
-            self._snapshots.consider(saving.request, tokens, name, group, page_id)
+            is_awaited = saving.awaited is not None
+            self._snapshots.consider(saving.request, tokens, name, group, page_id, is_awaited)
 
-    def _save_snapshots(self, found: list[tuple[Value, Any]]) -> None:
-        """They were named up to a step ago, and their pages may have changed hands since."""
-        if found and not self._is_forbidden():
-            for value, page in found:
-                if not (self._foreign.include(page) or self._saves.has(value.name)):
-                    self._saves.add([value], [page])
+    def _save_snapshot(self, value: Value, page: Any, is_awaited: bool) -> None:
+        """It was named up to a step ago, and its page may have changed hands since."""
+        if self._is_forbidden() or self._foreign.include(page) or self._saves.has(value.name):
+            return
+        if is_awaited or self._saves.room() > 0:
+            self._saves.add([value], [page])
+        else:
+            self._backlog.add(value, [page])

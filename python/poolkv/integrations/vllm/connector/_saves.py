@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import StrEnum, auto
 from typing import Any
 
 from poolkv.integrations.vllm.connector._messages import Report
@@ -14,6 +15,14 @@ from poolkv.integrations.vllm.weights.watcher import Watcher
 
 # The share of vLLM's pages that saves may hold, so that a slow store cannot starve the engine.
 _MAX_HELD_SHARE = 0.5
+
+
+class Drop(StrEnum):
+    """Why a value was computed and not saved."""
+
+    PAGES_REUSED = auto()  # Saves held all the pages that they may, until vLLM needed this one's.
+    NOT_STORED = auto()  # The store refused it or one before it, was behind, or did not answer.
+    DISCARDED = auto()  # The weights changed, a step failed, or a reset could not wait.
 
 
 @dataclass
@@ -39,6 +48,9 @@ class Saves:
         check_adapters: Callable[[], bool],
         start_in_worker: Callable[[Any, dict[int, list[Any]]], None],
     ) -> None:
+        self.on_dropped: Callable[[Drop, int], None] = lambda why, values: None
+        self.on_discarded: Callable[[], None] = lambda: None
+        """No page that has been computed so far may be saved any more."""
         self._start_in_worker = start_in_worker
         self._call_workers = watcher.call_workers
         self._pool = pool
@@ -50,7 +62,7 @@ class Saves:
         self._held_pages = 0
         self._quarantine = watcher.quarantine
         self._quarantine.on_passed = self._start
-        self._quarantine.on_discarded = self._end
+        self._quarantine.on_discarded = self._discard
 
     def is_empty(self) -> bool:
         """But for those that were given up."""
@@ -88,6 +100,7 @@ class Saves:
         return will_free
 
     def on_report(self, report: Report) -> None:
+        self.on_dropped(Drop.NOT_STORED, report.unsaved_values)
         for number, ranks in report.ended_saves.items():
             if save := self._saves.get(number):  # A reset does not wait for the report.
                 save.ranks_left -= ranks
@@ -110,7 +123,12 @@ class Saves:
                 self._saves[number].began = time.monotonic()
             self._call_workers(self._start_in_worker, args=(values,))
         else:
-            self._end(numbers)
+            self._discard(numbers)
+
+    def _discard(self, numbers: list[int]) -> None:
+        self.on_dropped(Drop.DISCARDED, sum(len(self._saves[each].values) for each in numbers))
+        self._end(numbers)
+        self.on_discarded()
 
     def _end(self, numbers: list[int]) -> None:
         for save in map(self._saves.pop, numbers):

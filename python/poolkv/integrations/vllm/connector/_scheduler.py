@@ -97,6 +97,7 @@ class SchedulerSide:
             self.saves = saves = Saves(
                 watcher, self._pool, len(formats), provenance.check_adapters, start_saves
             )
+            saves.on_dropped = self._recorder.note_dropped
             self._recall = PageRecall(
                 watcher, provenance, saves, provenance.has_own_loads, self._end_transfers
             )

@@ -22,11 +22,12 @@ class _Candidate:
     page: Any
     page_hash: bytes  # Which vLLM would give to that state.
     weights: str | None
+    is_awaited: bool
 
 
 class Snapshots:
-    def __init__(self, watcher: Watcher, save: Callable[[list[tuple[Value, Any]]], None]) -> None:
-        """`save` is given values, each with its page."""
+    def __init__(self, watcher: Watcher, save: Callable[[Value, Any, bool], None]) -> None:
+        """`save` is given a value, its page, and whether an answer waits for it."""
         scheduler = watcher.scheduler
         self._watcher = watcher
         self._pool = scheduler.kv_cache_manager.block_pool
@@ -35,7 +36,9 @@ class Snapshots:
         self._candidates: list[_Candidate] = []
         self._schedule, scheduler.schedule = scheduler.schedule, self._on_schedule
 
-    def consider(self, request: Any, tokens: int, name: bytes, group: int, page_id: int) -> None:
+    def consider(
+        self, request: Any, tokens: int, name: bytes, group: int, page_id: int, is_awaited: bool
+    ) -> None:
         """A page that may hold the state after so many tokens, once the coming step has run."""
         # Among speculated tokens a state is settled by the sampler, of which an early stage of a
         # pipeline hears only steps later.
@@ -44,7 +47,7 @@ class Snapshots:
         own_hash = request.block_hashes[tokens // self._pool.hash_block_size - 1]
         page_hash = make_block_hash_with_group_id(own_hash, group)
         value, page = Value(name, group, [page_id]), self._pool.blocks[page_id]
-        self._candidates.append(_Candidate(value, page, page_hash, self._watcher.name))
+        self._candidates.append(_Candidate(value, page, page_hash, self._watcher.name, is_awaited))
 
     def is_empty(self) -> bool:
         return not self._candidates
@@ -56,7 +59,8 @@ class Snapshots:
         """Only once a step's plan is final are all hashes true: see vllm/weights/planned.py."""
         plan = self._schedule(*args, **kwargs)
         candidates, self._candidates = self._candidates, []
-        self._save([(each.value, each.page) for each in candidates if self._is_cached(each)])
+        for each in filter(self._is_cached, candidates):
+            self._save(each.value, each.page, each.is_awaited)
         return plan
 
     def _is_cached(self, state: _Candidate) -> bool:

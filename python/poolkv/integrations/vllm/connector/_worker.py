@@ -86,9 +86,8 @@ class WorkerSide:
 
     def take_report(self) -> Report | None:
         ended = [number for number, save in self._saves.items() if save.done()]
-        for number in ended:
-            del self._saves[number]
-        return Report(Counter(ended)) if ended else None
+        unsaved = sum(len(self._saves.pop(number).result()) for number in ended)
+        return Report(Counter(ended), unsaved) if ended else None
 
     def close(self) -> None:
         if hasattr(self, "_mover"):  # A start may fail before there are pages.
