@@ -1,5 +1,6 @@
 """SGLang's own HiCacheController, with its threads and pools on the CPU, loads the backend."""
 
+import logging
 import os
 import subprocess
 import sys
@@ -50,6 +51,7 @@ from harness import PATIENCE, ROOT, running, wait_until
 from poolkv.integrations import _judged
 from poolkv.integrations._cache import Deadline
 from poolkv.integrations._digest import Weights
+from poolkv.integrations.differences import differences, read_facts
 from poolkv.integrations.sglang import PoolKVStorage
 from poolkv.integrations.sglang import weights as sglang_weights
 
@@ -712,3 +714,28 @@ def test_only_a_request_to_the_endpoint_clears_its_namespace(cluster, rank, key)
     assert answer_of(server.scheduler).success
     cache.storage_existence_cache.clear.assert_called_once()
     assert rank(cluster.owners[3], settings).prefetch() == []
+
+
+def test_two_servers_logs_say_what_keeps_them_apart(cluster, rank, caplog, monkeypatch):
+    def facts_of(**options):
+        caplog.clear()
+        with (
+            caplog.at_level(logging.INFO, "poolkv"),
+            mock.patch.object(sglang_weights.watcher, "name", None),  # As in a new process.
+        ):
+            rank(cluster.owners[0], **options)
+        return read_facts(caplog.messages)
+
+    def differing(**options):
+        return {each.partition(":")[0] for each in differences(first, facts_of(**options))}
+
+    first = facts_of()
+    assert differing() == set()
+    assert differing(model={"weights": "other"}) == {"weights.0", "name"}
+    assert differing(layout="layer_first") == {"pages.kv.rank_0.page.0"}
+    assert differing(settings=PATIENT | {"namespace": "another"}) == {"namespace"}
+    monkeypatch.setenv("SGLANG_CPU_OMP_THREADS_BIND", "1")
+    monkeypatch.setenv("AITER_STORE_PASSWORD", "not for a log")
+    bound = "variables.SGLANG_CPU_OMP_THREADS_BIND"
+    assert differing() == {f"as_given.{bound}", f"as_built.{bound}", "name"}
+    assert "not for a log" not in caplog.text

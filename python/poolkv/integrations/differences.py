@@ -1,13 +1,20 @@
-"""Shows why two vLLM servers share no blocks, from their logs. It exits with 1 if they differ."""
+"""Shows why two servers share no blocks, from their logs. It exits with 1 if they differ."""
 
 from __future__ import annotations
 
 import argparse
 import json
+import logging
 import sys
 from collections.abc import Iterable, Iterator
 
 LOG_MARK = "poolkv's keys cover "
+
+
+def write_facts(log: logging.Logger, **parts: object) -> None:
+    """A server calls this with all that goes into its keys."""
+    for name, facts in parts.items():
+        log.info("%s%s", LOG_MARK, json.dumps({name: facts}, sort_keys=True, default=str))
 
 
 def read_facts(log: Iterable[str]) -> dict[str, str]:

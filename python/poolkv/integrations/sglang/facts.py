@@ -77,9 +77,10 @@ _NOT_IN_KEYS = frozenset(
     ).split()
 )
 # It also covers each of SGLang's variables that is set, unless that only says where things are,
-# how long to wait, or what to log.
+# how long to wait, or what to log. What it covers is logged, so it covers no credential.
 _VARIABLES_NOT_IN_KEYS = re.compile(
     r"_(API_KEY|DIR|HOST|HOSTNAME|IP|PATH|PEERS|PORT|RUN_ID|TIMEOUT)$"
+    r"|_ACCESS_KEY|_SECRET|_PASSWORD"
     r"|^SGLANG_(DISTRIBUTED_INIT|IS_FIRST_RANK|LOG|RAY)_"
     r"|_SERVICE_PORT_|_PORT_\d"  # Kubernetes sets these for each service, whatever it is called.
 )
@@ -102,7 +103,7 @@ def variables_read_by_layers() -> frozenset[str]:
     )
 
 
-def server_facts() -> str:
+def server_facts() -> dict[str, object]:
     in_keys = {name: each for name, each in arguments().items() if name not in _NOT_IN_KEYS}
     code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     read = unjudged("sglang", variables_read_by_layers())
@@ -116,7 +117,19 @@ def server_facts() -> str:
     # Hardware decides what a dtype such as fp8 means.
     device = torch.accelerator.current_accelerator(check_available=True)
     hardware = device and torch.get_device_module(device).get_device_name()
-    return fingerprint([KEY_EPOCH, sglang.__version__, code, in_keys, variables, hardware])
+    return {
+        "epoch": KEY_EPOCH,
+        "version": sglang.__version__,
+        "code": code,
+        "arguments": in_keys,
+        "variables": variables,
+        "hardware": hardware,
+    }
+
+
+def name_of(facts: dict[str, object]) -> str:
+    """A key covers the facts in their order. Their labels are only for the log."""
+    return fingerprint([*facts.values()])
 
 
 def refuse_unseen_weights() -> None:

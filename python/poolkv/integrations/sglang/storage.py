@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import logging
 from collections.abc import Callable
 from typing import Any, NoReturn
 
@@ -23,6 +24,7 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKOnlyPoolHost, MHATokenToKVPoolHost
 
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
+from poolkv.integrations.differences import write_facts
 from poolkv.integrations.sglang import older
 from poolkv.integrations.sglang.events import PageEvents, are_wanted
 from poolkv.integrations.sglang.weights import watcher
@@ -48,6 +50,8 @@ _POOL_ATTRIBUTES = (
 )
 
 _Move = Callable[[list[str], list[Block], Deadline], list[bool]]
+
+_log = logging.getLogger("poolkv")
 
 
 class PoolKVStorage(HiCacheStorage):
@@ -80,6 +84,8 @@ class PoolKVStorage(HiCacheStorage):
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
         facts = _page_format(self._config, host_pool, host_pool_name)
         self._formats[host_pool_name] = fingerprint(facts)[:16]
+        pages = f"pages.{host_pool_name}.rank_{self._config.tp_rank}"  # Ranks share one log.
+        write_facts(_log, namespace=self._cache.namespace, **{pages: facts})
 
     @property
     def clear(self) -> NoReturn:

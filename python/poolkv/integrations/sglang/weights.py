@@ -24,9 +24,11 @@ from poolkv.integrations._digest import Weights, watch_packing
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
+from poolkv.integrations.differences import write_facts
 from poolkv.integrations.sglang import older
 from poolkv.integrations.sglang.facts import (
     arguments,
+    name_of,
     refuse_answers_beside_pages,
     refuse_unseen_weights,
     server_facts,
@@ -82,6 +84,7 @@ class Watcher:
         self.is_wanted = False
         self.scheduler: Any = None  # Once it has started.
         self.facts_of_start: list[str] = []
+        self.start_for_log: dict[str, object] = {}  # What those digests stand for.
         self.name: str | None = None  # None during an update, and while they cannot be read.
         self.after_flush: Callable[[], None] = lambda: None
         self._cached: set[str | None] = set()  # The weights behind what SGLang has cached.
@@ -150,10 +153,10 @@ class Watcher:
         """On all ranks together, since one rank's pages depend on the weights of all."""
         if not self.is_wanted:
             return
-        began = time.perf_counter()
+        began, facts = time.perf_counter(), server_facts()
         own, writes = _read_rank(scheduler.weight_updater)
         was_written, self._writes = _is_true_of_any_rank(writes != self._writes), writes
-        ranks = _gather_from_ranks(own and [own, self.facts_of_start, server_facts()])
+        ranks = _gather_from_ranks(own and [own, self.facts_of_start, name_of(facts)])
         old, name = self.name, None if None in ranks else fingerprint(ranks)
         with self._checked:
             if (name != old or was_written) and self._has_unchecked_pages:
@@ -165,6 +168,8 @@ class Watcher:
             self._busy_check_at = began + (time.perf_counter() - began) / _CHECK_SHARE
         elif name:
             _log.info("poolkv names these weights %s", name)
+            weights = [fingerprint(digests) for digests, *_ in ranks]
+            write_facts(_log, **self.start_for_log, as_built=facts, weights=weights, name=name)
             if old and not is_announced:
                 _log.error("the weights changed unannounced: poolkv drops its waiting backups")
             if not self._cached <= {name}:
@@ -239,10 +244,12 @@ def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any
     if given["enable_hierarchical_cache"]:  # The backend may be attached later.
         source = [given[each] for each in ("model_path", "revision", "trust_remote_code")]
         # The layers are built from the arguments as they are now, and SGLang changes some later.
-        before = [server_facts(), digest_files(*source)]
+        as_given, files_before = server_facts(), digest_files(*source)
         with watch_packing():
             start(scheduler, *args, **kwargs)
-        watcher.facts_of_start = [*before, digest_files(*source), fingerprint(find_patches())]
+        files, patches = [files_before, digest_files(*source)], find_patches()
+        watcher.facts_of_start = [name_of(as_given), *files, fingerprint(patches)]
+        watcher.start_for_log = {"as_given": as_given, "files": files, "patches": patches}
     else:
         start(scheduler, *args, **kwargs)
     watcher.scheduler = scheduler

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import logging
 import time
 import weakref
@@ -15,7 +14,7 @@ from vllm.distributed import get_dp_group
 from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations.differences import LOG_MARK
+from poolkv.integrations.differences import write_facts
 from poolkv.integrations.vllm.weights.after_calls import (
     drop_unread_answers,
     forget_unused_inputs,
@@ -64,8 +63,7 @@ def watcher_of(engine_id: str) -> Watcher:
 
 def log_facts(**parts: object) -> None:
     """Of all that goes into a key, for `poolkv.integrations.differences`."""
-    for name, facts in parts.items():
-        _log.info("%s%s", LOG_MARK, json.dumps({name: facts}, sort_keys=True, default=str))
+    write_facts(_log, **parts)
 
 
 class Watcher:
