@@ -190,7 +190,7 @@ def _is_true_of_any_rank(own: bool) -> bool:
     return bool(count)
 
 
-def _gather_from_ranks(own: object) -> list[object]:
+def _gather_from_ranks(own: object) -> list[Any]:
     group = get_parallel().tp_group
     gathered = [own] * int(group.world_size)
     if group.world_size > 1:
