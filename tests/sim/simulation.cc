@@ -581,17 +581,35 @@ void Simulation::use_and_empty_the_store() {
   stream_every_value();
   std::vector<Digest> keys = keys_.hot;
   keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());
+  size_t writers = 0;  // Each worker puts once, as soon as the deletes of pins have left room.
   for (size_t index = 0; index < keys.size() && world_.failure().empty(); ++index) {
     Worker& worker = workers_[index % workers_.size()];
     worker.read({keys[index]}, protocol::ReadMode::kEach, kCalmTimeout);
     await_success(worker, "a get");
-    if (index < workers_.size()) {
-      worker.put({keys[index]}, false, false, kCalmTimeout);
-      await_success(worker, "a put");
+    while (writers <= index && writers < workers_.size() && !do_pins_fill_the_disks()) {
+      Worker& writer = workers_[writers++];
+      writer.put({keys[index]}, false, false, kCalmTimeout);
+      await_success(writer, "a put");
     }
     worker.erase({keys[index]}, kCalmTimeout);
     await_success(worker, "a delete");
   }
+  world_.require(writers == workers_.size(), "after healing, the disks never had room for a put");
+}
+
+// So that fewer than R machines could take the largest value.
+bool Simulation::do_pins_fill_the_disks() {
+  constexpr uint64_t kPagesOfLargestValue = 3;
+  std::set<std::string> machines;
+  for (OwnerProcess& owner : owners_) {
+    const owner::Copies& copies = owner.core().copies();
+    const uint64_t pinned = copies.disk_charge().pinned_pages();
+    if (pinned == 0 || pinned + kPagesOfLargestValue <= copies.disk().pages() ||
+        !owner.uses_its_disk()) {
+      machines.insert(oracle_.identity_of(owner.incarnation()).machine);
+    }
+  }
+  return machines.size() < settings_.replicas;
 }
 
 }  // namespace poolkv::sim
