@@ -8,13 +8,15 @@ import logging
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 
 import poolkv
 from harness import BIN, PATIENCE, Node, output_of, run
 
 Masters = Mapping[str, str]  # Addresses, by name.
+SPARE_HOST = 99
 
 
 def master_address(host: int) -> str:
@@ -62,6 +64,19 @@ class Hosts:
         own = ["--name", name, "--machine", name, "--socket", socket, "--pool", f"{pool_mib}MiB"]
         own += ["--no-huge-pages", "--transfer-threads", 1, *flags]
         return self._start("poolkv-owner", name, f"127.0.2.{host + 1}:7200", masters, own, socket)
+
+    @contextmanager
+    def spare_owner(self, masters: Masters, pool_mib: int = 64) -> Iterator[None]:
+        """It is retired afterwards, which is the only way for pins to go beyond their limit."""
+        spare = self.start_owner(SPARE_HOST, masters, pool_mib=pool_mib)
+        self.await_health(masters, spare.name)
+        yield
+        drained = self.tool(masters, "drain", spare.name)
+        assert drained.returncode == 0, drained.stderr
+        spare.kill()
+        removed = self.tool(masters, "remove", spare.name)
+        assert removed.returncode == 0, removed.stderr
+        self.await_health(masters)
 
     def _start(
         self, program: str, label: str, at: str, masters: Masters, flags: list, socket: str = ""

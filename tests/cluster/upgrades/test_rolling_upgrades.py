@@ -341,11 +341,12 @@ def save_pinned(store, keys, value):
 def test_owners_that_are_stopped_at_once_come_back_though_their_shard_has_many_pins(hosts):
     owners = start_fleet(hosts, owners=6, shards=1)
     keys = [f"key {number}" for number in range(34560)]
-    for number, owner in enumerate(owners):
-        store = hosts.connect(owner)
-        for first in range(number * 5760, (number + 1) * 5760, 128):
-            save_pinned(store, keys[first : first + 128], bytes(4 * KIB))
-    hosts.await_health(MASTERS)
+    with hosts.spare_owner(MASTERS):
+        for number, owner in enumerate(owners):
+            store = hosts.connect(owner)
+            for first in range(number * 5760, (number + 1) * 5760, 128):
+                save_pinned(store, keys[first : first + 128], bytes(4 * KIB))
+        hosts.await_health(MASTERS)
     stop_together(owners)
     try:
         # The third goes only once the second successor has all that its predecessor had.
@@ -357,7 +358,8 @@ def test_owners_that_are_stopped_at_once_come_back_though_their_shard_has_many_p
 
 def test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a_while(hosts):
     owners = start_fleet(hosts, owners=6)
-    pin_values(hosts, owners, count=2150, size=64 * KIB)
+    with hosts.spare_owner(MASTERS):
+        pin_values(hosts, owners, count=2150, size=64 * KIB)
     ages = {each["name"]: each["incarnation"] for each in hosts.status(MASTERS)["owners"]}
     first, second, *rest = sorted(owners, key=lambda owner: ages[owner.name])
     try:
@@ -401,7 +403,8 @@ def test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once(ho
 
 def test_a_drain_that_is_stuck_does_not_hold_up_the_next(hosts):
     owners = start_fleet(hosts, owners=2, replicas=1)
-    values = pin_values(hosts, owners, count=230, size=256 * KIB)
+    with hosts.spare_owner(MASTERS):
+        values = pin_values(hosts, owners, count=230, size=256 * KIB)
     stuck, leaver = sorted(owners, key=lambda owner: metric(owner, "pinned_bytes"))
     with dropping(*(f"ip saddr {stuck.address.split(':')[0]} {link}" for link in DATA_LINKS)):
         with dropping(*DATA_LINKS):
