@@ -11,21 +11,24 @@ from released import use_programs, with_client
 WRITER = """
 import pickle, sys, poolkv
 store = poolkv.connect(sys.argv[1], timeout=60)
-values, options = pickle.load(sys.stdin.buffer)
-for key, value in values.items():
-    while store.put_many([key], [value], timeout=60, **options)[0]:
-        pass
+values, at_once, options = pickle.load(sys.stdin.buffer)
+left = list(values)
+while keys := left[:at_once]:
+    errors = store.put_many(keys, [values[key] for key in keys], timeout=60, **options)
+    left[:at_once] = [key for key, error in zip(keys, errors) if error]
 """
 
 
-def put_with_client(release: str, owner: Node, values: dict[str, bytes], **options: bool) -> None:
+def put_with_client(
+    release: str, owner: Node, values: dict[str, bytes], at_once: int = 1, **options: bool
+) -> None:
     command = sys.executable, "-c", WRITER, owner.socket
-    given = pickle.dumps((values, options))
+    given = pickle.dumps((values, at_once, options))
     subprocess.run(command, input=given, env=with_client(release), check=True, timeout=PATIENCE)
 
 
-def pin_with_client(release: str, owner: Node, values: dict[str, bytes]) -> None:
-    put_with_client(release, owner, values, pin=True)
+def pin_with_client(release: str, owner: Node, values: dict[str, bytes], at_once: int = 1) -> None:
+    put_with_client(release, owner, values, at_once, pin=True)
 
 
 def start_as_new(nodes: list[Node]) -> None:

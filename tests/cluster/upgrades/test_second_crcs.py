@@ -186,7 +186,7 @@ def test_many_are_migrated_beside_readers_while_nodes_fail(start_cluster: Start)
     fleet = start_cluster(owners=3, pool_mib=64, programs=RELEASE_0_2 / "bin")
     wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
     values = {f"key {number}": payload(number, 1 + number % 4096) for number in range(6000)}
-    pin_with_client("0.2", fleet.owners[0], values)
+    pin_with_client("0.2", fleet.owners[0], values, at_once=100)
     stop(fleet)
     start_as_new(fleet.masters + fleet.owners)
 
