@@ -85,7 +85,7 @@ Result<UpgradeStatus> fetch_upgrade_status(const Access& access) {
 }
 
 // The root's leader checks the nodes too, unless it is itself too old to understand the order.
-Result<> finish_upgrade(const Access& access, Duration patience) {
+Result<UpgradeStatus> finish_upgrade(const Access& access, Duration patience) {
   const Time deadline = Clock::now() + patience;
   Result<UpgradeStatus> status = fetch_upgrade_status(access);
   if (!status) {
@@ -100,7 +100,7 @@ Result<> finish_upgrade(const Access& access, Duration patience) {
     if (given.error().code == ErrorCode::kOutcomeUnknown) {  // So that the next status is final.
       std::this_thread::sleep_for(with_drift(protocol::kFinishHoldsFor));
     }
-    return given;
+    return given.error();
   }
   while (!(status = fetch_upgrade_status(access)) || !status->is_finished() ||
          !status->is_taken_up()) {
@@ -111,7 +111,7 @@ Result<> finish_upgrade(const Access& access, Duration patience) {
     }
     std::this_thread::sleep_for(kUpgradePollInterval);
   }
-  return {};
+  return status;
 }
 
 }  // namespace poolkv::admin

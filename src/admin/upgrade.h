@@ -24,7 +24,8 @@ struct UpgradeStatus {
 Result<UpgradeStatus> fetch_upgrade_status(const Access& access);
 
 // Raises the fleet's format to this program's newest, and waits until every shard and every linked
-// owner has taken it up. It may be repeated.
-Result<> finish_upgrade(const Access& access, Duration patience);
+// owner has taken it up. It may be repeated. Returns the status that showed so, since a later one
+// would miss a shard that is between leaders.
+Result<UpgradeStatus> finish_upgrade(const Access& access, Duration patience);
 
 }  // namespace poolkv::admin

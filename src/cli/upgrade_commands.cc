@@ -62,15 +62,6 @@ void print_upgrade(const admin::UpgradeStatus& status) {
   }
 }
 
-Result<> show_upgrade(const admin::Access& access, bool as_json) {
-  const Result<admin::UpgradeStatus> status = admin::fetch_upgrade_status(access);
-  if (!status) {
-    return status.error();
-  }
-  (as_json ? print_upgrade_as_json : print_upgrade)(*status);
-  return {};
-}
-
 }  // namespace
 
 int upgrade(Flags& flags, const Arguments& arguments) {
@@ -89,8 +80,14 @@ int upgrade(Flags& flags, const Arguments& arguments) {
       return Error{ErrorCode::kInvalidArgument,
                    "'" + step + "' is no step of an upgrade; give `status` or `finish`"};
     }
-    const Result<> done = step == "finish" ? admin::finish_upgrade(access, patience) : Result<>();
-    return done ? show_upgrade(access, as_json) : done;
+    const Result<admin::UpgradeStatus> status = step == "finish"
+                                                    ? admin::finish_upgrade(access, patience)
+                                                    : admin::fetch_upgrade_status(access);
+    if (!status) {
+      return status.error();
+    }
+    (as_json ? print_upgrade_as_json : print_upgrade)(*status);
+    return {};
   });
 }
 
