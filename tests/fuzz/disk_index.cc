@@ -45,15 +45,23 @@ void try_row(Input& input) {
     row.value.size += run.count * kDiskPageBytes;
   }
   row.value.size -= input.byte();
+  row.tails.resize(owner::tails_for(row.runs.size()));
   const owner::RowBytes whole = owner::encode_row({1, row}, 1);
   owner::RowBytes bytes = whole;
   if (input.byte() >= 192) {
     input.damage(bytes);
   }
-  if (const auto decoded = owner::decode_row(bytes, row.id, 1, kPages)) {
+  if (const auto decoded = owner::decode_row(bytes, row.id, 1)) {
     POOLKV_CHECK(bytes == whole);
-    load(decoded->row);
+    const auto is_within = [](owner::PageRun run) {
+      return uint64_t{run.first} + run.count <= kPages;
+    };
+    // As the index does, before it believes a row.
+    if (decoded->row.is_whole() && std::ranges::all_of(decoded->row.runs, is_within)) {
+      load(decoded->row);
+    }
   }
+  POOLKV_CHECK(!owner::decode_tail(bytes, row.id, 1));
 }
 
 }  // namespace
