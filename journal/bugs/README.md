@@ -402,6 +402,12 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bugs 908 and 918: a key of another kind crashed, and a key of another role was not named](908-a-key-of-another-kind.md)
 - [Bug 909: a worker that called `exec` kept its leases and its place](909-a-worker-outlives-exec.md)
 - [Bug 911: two fleets hid each other's alerts](911-two-fleets-alerts.md)
+- [Bug 912: an extensible cache changed the keys](912-an-extensible-cache-changed-the-keys.md)
+- [Bug 913: a probe of health passed for an update](913-a-probe-of-health-passed-for-an-update.md)
+- [Bug 914: the hit ratio counted a prefix's miss once, and its hit once a block](914-a-miss-counts-once.md)
+- [Bug 915: vLLM's connector dropped saves, and told nobody](915-saves-dropped-unseen.md)
+- [Bug 916: SGLang logged nothing for `differences`](916-sglang-logs-no-facts.md)
+- [Bug 919: after a reset, vLLM's connector removed blocks that were just cleared](919-removals-after-a-clear.md)
 - [Bug 924: a process's first queued call imported asyncio](924-a-queue-imports-asyncio.md)
 - [Bug 935: a torn row released the former holder](935-a-torn-row.md)
 - [Bug 945: `poolkv remove` ended last copies with no question asked](945-remove-ends-last-copies.md)
@@ -411,9 +417,14 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 960: a clear missed an engine that had fallen back to the default namespace](960-an-engine-in-the-default-namespace.md)
 - [Bug 961: an awaited commit saved what an array wrote later](961-an-array-outlives-an-awaited-commit.md)
 - [Bug 965: a value that awaited its second CRC read as missing](965-a-withheld-value-read-as-missing.md)
+- [Bug 970: a hash that leaves out what a draft reads ahead](970-a-hash-that-leaves-out-the-lookahead.md)
+- [Bugs 975 and 976: a changed setting at the upgrade dropped the pools of 0.3](975-976-settings-at-an-upgrade.md)
+- [Bug 977: a socket in another folder hides the keeper](977-a-socket-in-another-folder.md)
+- [Bug 978: a repair made a bad copy agree with itself](978-a-repair-before-the-comparison.md)
 - [Bug 980: an owner that was cut off went on the receipt of a lost disk](980-a-cut-off-owner-goes-on-a-lost-disk.md)
 - [Bug 981: a stuck drain ended under a root that did not guard its removal](981-a-drain-ends-under-an-old-root.md)
 - [Bug 982: pins stayed unreadable beside a former holder that had them](982-an-unread-disk-hides-a-former-holder.md)
+- [Bug 990: a small disk evicted values within a quota before a flood's unwritten ones](990-unwritten-floods.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
