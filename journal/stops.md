@@ -62,8 +62,8 @@ word was not caught. For a pin, only the loss of a disk is an excuse now.
 - Without masters, a stop that has pins, or no sound disk, takes ten seconds at least. 0.3 went at its `--drain-timeout`,
   if all others had answered.
 - At first, an owner without a sound disk went on its receipts whenever it was cut off. That
-  [lost values](bugs/980-a-cut-off-owner-goes-on-a-lost-disk.md), so it now needs a master's farewell. It still leaves its
-  pool with the keeper.
+  [lost values](bugs/980-a-cut-off-owner-goes-on-a-lost-disk.md), so it now needs a master's farewell, as
+  [a holder's word does](bugs/995-a-cut-off-owner-goes-on-a-released-holder.md). It still leaves its pool with the keeper.
 - A drained owner [keeps 0.3's stalls](bugs/981-a-drain-ends-under-an-old-root.md) until the upgrade is finished.
 - Owners without disks that are stuck together still make way for the oldest. That, and all else in the leaders'
   `Departures` and `DrainLine`, turned out to serve drains and not the negotiation.

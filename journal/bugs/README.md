@@ -16,6 +16,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
+- [Bug 996: an owner without a sound disk stays if the masters went without a farewell](996-an-owner-outwaits-crashed-masters.md)
+- [Bug 997: an owner that is cut off counts on a farewell, though the masters run again](997-a-farewell-outlasts-the-masters-absence.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -425,6 +427,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 981: a stuck drain ended under a root that did not guard its removal](981-a-drain-ends-under-an-old-root.md)
 - [Bug 982: pins stayed unreadable beside a former holder that had them](982-an-unread-disk-hides-a-former-holder.md)
 - [Bug 990: a small disk evicted values within a quota before a flood's unwritten ones](990-unwritten-floods.md)
+- [Bug 991: the simulator required a put where pins left no room](991-a-disk-full-of-pins.md)
+- [Bug 995: an owner that was cut off went on the word of a released holder](995-a-cut-off-owner-goes-on-a-released-holder.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)

@@ -23,13 +23,14 @@ void tell_to_stop(OwnerProcess& owner) {
 
 // What has become of the other holder by the time that an owner without a disk stops.
 enum class Simulation::Partner : uint8_t {
-  kClosed,       // It has shut down. A row of its may have rotted before.
-  kEmptied,      // It has shut down, and come back with an empty disk.
-  kReplaced,     // It has shut down and been replaced, and its successor is lost.
-  kDismissed,    // It has no disk. It has been replaced unawares, and its successor is lost.
-  kOutlived,     // It has been replaced unawares and shut down, and its successor stops too.
-  kLostUnheard,  // It has shut down, and its disk is lost. In this story alone no master says
-                 // farewell.
+  kClosed,     // It has shut down. A row of its may have rotted before.
+  kEmptied,    // It has shut down, and come back with an empty disk.
+  kReplaced,   // It has shut down and been replaced, and its successor is lost.
+  kDismissed,  // It has no disk. It has been replaced unawares, and its successor is lost.
+  kOutlived,   // It has been replaced unawares and shut down, and its successor stops too.
+  // In the last two stories no master says farewell.
+  kLostUnheard,  // It has shut down, and its disk is lost.
+  kReleased,     // It has been replaced and released unawares, and its successor is lost.
 };
 
 // Amid puts, whose ends their holders never hear of.
@@ -55,7 +56,7 @@ void Simulation::shut_down_all_without_masters() {
 
 // The value must outlast the stop. And if the closed disk has it, the stop must end.
 void Simulation::stop_without_disk_or_masters() {
-  const auto story = static_cast<Partner>(world_.random.below(6));
+  const auto story = static_cast<Partner>(world_.random.below(7));
   world_.log("an owner stops without disk or masters, in story " + std::to_string(raw(story)));
   OwnerProcess& leaver = owners_.front();
   for (OwnerProcess& owner : owners_) {
@@ -145,6 +146,12 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
       world_.run_for(5s);  // So that no earlier farewell explains the silence.
       cut_from_masters(leaver);
       partner.drive()->replace({});
+      break;
+    case Partner::kReleased:
+      world_.run_for(5s);  // As above.
+      cut_from_masters(leaver);
+      cut_from_masters(partner);
+      successor = replace_holder(partner, leaver);
       break;
   }
   return successor;

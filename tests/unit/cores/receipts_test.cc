@@ -107,7 +107,7 @@ TEST_F(Receipts, KeepAnHeirFromGivingItsWordBeforeItHasTheRecord) {
 TEST_F(Receipts, AreNotNeededWhileAHolderWithASoundDiskStays) {
   rig_.drive(1).set_failing(true);
   put_more(1);
-  lose_masters(0);
+  see_masters_stop(0);
   lose_masters(1);
   EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
   rig_.drive(1).set_failing(false);

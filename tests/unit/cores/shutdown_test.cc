@@ -342,6 +342,19 @@ TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskStaysForACopyThatWasNotRead) 
   EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 1);
 }
 
+TEST_F(HardStopsAmongThree, WithoutMastersNoRecordCountsThatIsOlderThanADeath) {
+  rig_.drive(0).set_failing(true);
+  rig_.pass(2s);
+  const size_t bystander = rig_.owner(1).report(rig_.now()).saved_bytes == 0 ? 1 : 2;
+  rig_.restart(bystander);
+  ASSERT_TRUE(within(1s, [&] { return rig_.owner(0).fleet().fences() > 0; }));
+  for (const size_t host : {0, 1, 2}) {
+    lose_masters(host);
+  }
+  EXPECT_FALSE(goes(0, 30s, /*is_overdue=*/true));
+  EXPECT_EQ(rig_.owner(0).graceful_stop().last_copies(Urgency::kLastResort), 1);
+}
+
 TEST_F(HardStopsAmongThree, WithoutMastersPinsAreLeftToADiskOnceTheTimeIsOver) {
   put_more(4, /*pin=*/true);
   lose_masters(0);
