@@ -1,5 +1,8 @@
 """Each copy has its room on the disk before it is taken, whether it is written or not."""
 
+import os
+import signal
+
 import pytest
 from disk_shim import DiskShim
 
@@ -84,6 +87,30 @@ def test_a_failed_disk_leaves_the_whole_pool_to_puts(start_cluster: Start, fault
     assert len(kept) >= 7 * MIB // BLOCK
     power_off_masters_first(fleet)
     assert contents(owner, kept) == kept
+
+
+def test_a_disk_that_recovers_in_a_stop_needs_no_masters(start_cluster: Start) -> None:
+    """Bug 1005."""
+    fleet = start_with_disks(start_cluster, "8MiB", owners=1, flags="--drain-timeout 10m")
+    (owner,), shim = fleet.owners, DiskShim(fleet.dir / "fault")
+    owner.restart(shim.command(owner.argv))
+    wait_until(
+        lambda: owner.is_ready() and metric(owner, 'disk_state{state="working"}'), "it works"
+    )
+    shim.set("full")
+    try:
+        wait_until(lambda: metric(owner, 'disk_state{state="failing"}'), "a sync has failed")
+        blocks = put_blocks(fleet, "key", 4)
+        shut_down(fleet.masters)
+        os.kill(owner.pid, signal.SIGTERM)
+        wait_until(lambda: "moving values away" in owner.log(), "it passes its disk over")
+    finally:
+        shim.set(None)
+    assert owner.exit_status() == 0
+    cut_power(fleet, [])
+    boot([*fleet.masters, owner])
+    fleet.tool("wait")
+    assert contents(owner, blocks) == blocks
 
 
 def test_a_disk_that_release_0_3_has_overcharged_evicts_until_it_is_not(
