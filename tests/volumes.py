@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from harness import wait_until
 from network import needs_root
 
 _CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
@@ -25,6 +26,13 @@ _libc = ctypes.CDLL(None)
 def _shell(*command: object) -> None:
     path = f"{os.environ['PATH']}:/usr/sbin"
     subprocess.run(list(map(str, command)), check=True, env={"PATH": path})
+
+
+def _try_to_unmount(volume: Path) -> bool:
+    with suppress(subprocess.CalledProcessError):
+        _shell("umount", volume)
+        return True
+    return False
 
 
 @contextmanager
@@ -78,7 +86,8 @@ class ThinStore:
 
     def reboot(self, volume: Path) -> None:
         """Cleanly: all that the kernel thinks is unwritten is written, and its cache is gone."""
-        _shell("umount", volume)
+        # An owner's `poolkv-disk` outlives it by the calls that it has begun.
+        wait_until(lambda: _try_to_unmount(volume), f"nothing uses {volume}")
         self._mount(volume)
 
     @contextmanager

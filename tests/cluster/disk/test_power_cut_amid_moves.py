@@ -45,7 +45,6 @@ def test_old_pins_outlast_a_power_cut_during_a_shutdown(start_cluster: Start) ->
         for volume in volumes:
             lose_what_is_unsynced(volume)
         cut_power(fleet, fleet.owners)
-        time.sleep(1)  # Until each `poolkv-disk` has gone.
         for volume in volumes:
             drives.reboot(volume)
         boot(fleet.owners)
@@ -78,6 +77,8 @@ def lost_to_a_power_cut(fleet: Cluster, keys: list[str]) -> list[str]:
     for owner in fleet.owners:
         (owner.disk / "link").unlink(missing_ok=True)
     boot(fleet.owners)
+    # A get ends in `Retry` if its holders are still down after two seconds.
+    wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "the owners serve")
     found = contents(fleet.owners[0], keys)
     return [key for key in keys if found[key] != PINS[key]]
 

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import Node, payload, wait_until
+from harness import Cluster, Node, payload, wait_until
 from reboots import (
     Start,
     await_call_for_order,
@@ -16,6 +16,10 @@ from reboots import (
     put_on_disks,
     start_with_disks,
 )
+
+
+def incarnations(fleet: Cluster) -> set[int]:
+    return {owner["incarnation"] for owner in fleet.status()["owners"]}
 
 
 @pytest.mark.parametrize("pools", ["lost", "kept"])
@@ -41,7 +45,10 @@ def test_owners_with_disks_in_doubt_shut_down(start_cluster: Start, pools: str) 
         for owner in fleet.owners:
             if not owner.is_running():
                 assert owner.exit_status() == 0
+    stopped = incarnations(fleet)
     boot(fleet.owners)
+    # Until then the status has the last reports of the runs that have stopped.
+    wait_until(lambda: len(incarnations(fleet) - stopped) == 2, "their heirs have joined")
     await_call_for_order(fleet)
-    fleet.tool("reclaim-disks")
+    assert "2 owners reclaim" in fleet.tool("reclaim-disks")
     assert contents(fleet.owners[0], values) == values
