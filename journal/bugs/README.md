@@ -430,6 +430,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 991: the simulator required a put where pins left no room](991-a-disk-full-of-pins.md)
 - [Bug 995: an owner that was cut off went on the word of a released holder](995-a-cut-off-owner-goes-on-a-released-holder.md)
 - [Bug 1005: a disk whose last sync has failed is passed over for the whole drain timeout](1005-a-recovered-disk-is-passed-over-in-a-stop.md)
+- [Bug 1006: an old value was lost though its disk had it](1006-an-unclaimed-row-gives-a-crc.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)

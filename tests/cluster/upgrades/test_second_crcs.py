@@ -149,6 +149,21 @@ def test_a_disk_has_the_right_bytes_of_a_copy_in_memory(
     await_second_crcs(fleet)
 
 
+def test_so_has_a_disk_whose_rows_are_yet_to_be_claimed(start_cluster: Start) -> None:
+    """Bug 1006. After a crash of all nodes, the disk is in doubt, and no row is claimed unasked."""
+    fleet = start_old_fleet(start_cluster, 1, "--disk", "64MiB")
+    misplace_under_0_2(fleet)
+    fleet.owners[0].stop_for_restart()
+    fleet.owners[0].restart()  # Its stop has synced the row, and this run closes no disk.
+    wait_until(fleet.owners[0].is_ready, "it has its copy back")
+    for node in fleet.owners + fleet.masters:
+        node.crash()
+    start_as_new(fleet.masters + fleet.owners)
+    wait_until(fleet.masters[0].is_ready, "the master serves")
+    await_second_crcs(fleet)
+    assert read(fleet.connect(0), "key") == RIGHT
+
+
 def test_a_value_whose_second_crc_is_zero_is_served(start_cluster: Start) -> None:
     head = payload("head", 1000)
     # Its own CRC behind a message gives a constant, which these four bytes then cancel.

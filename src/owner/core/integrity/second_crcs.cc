@@ -18,6 +18,9 @@ void SecondCrcs::on_asked(const protocol::AskSecondCrc& question) {
     if (disk_.operations().state() != protocol::DiskState::kOpening) {
       read_memory(question);
     }
+  } else if (row->stage == DiskStage::kFound || row->stage == DiskStage::kClaimed) {
+    // Its answer may show that the copy in memory is bad, and the row must then count in its place.
+    // The shard asks again.
   } else if (!answer(question, row->ieee_as_read) && awaiting_disk_.size() < kMostCrcQuestions &&
              awaiting_disk_.insert(question.value).second) {
     disk_line_.push_back(question);
@@ -25,7 +28,6 @@ void SecondCrcs::on_asked(const protocol::AskSecondCrc& question) {
   }
 }
 
-// It need not have been claimed yet.
 DiskCopy* SecondCrcs::row_for(const protocol::AskSecondCrc& question) {
   DiskCopy* row = copies_.disk().find(question.value);
   return row != nullptr && row->row.value.key == question.key && row->stage != DiskStage::kWriting
