@@ -41,7 +41,10 @@ builds, and its daemons were built with `-O1`.
 | 1 of 256 KiB | 410 to 720 | **1.48, 1.46, 1.26** | **1.30** | 2.18 |
 | 1 of 8 MiB | 3,300 to 4,300 | 1.06, 0.90, **1.22** | 1.03 | 1.20 |
 
-The aim was 1.2, and every prefix meets it. A lone small block does not: it waited about 200 µs longer in each run. That
+Four runs of a05d4fa6 on a VM with 32 cores of its own gave 0.90 to 0.95 for the first row, **1.19, 1.26, 1.20 and 1.10** for the
+second, 0.62 to 0.78 for the next two, **1.24 to 1.50** for a lone 256 KiB, and 1.10 to 1.18 for a lone 8 MiB.
+
+The aim was 1.2, and every prefix met it in all runs but one. A lone small block does not: it waited 100 to 250 µs longer. That
 looks like the way to the queue's thread and back through the loop, which any awaited call takes, but it was not profiled.
 
 For the last column the benchmark kept every copy, so that each read faulted fresh pages in. So memory is recycled, in

@@ -48,3 +48,13 @@ disk. With a disk, and no farewell, 7 of 70 seeds lost the value. This is bug 99
 
 The list of promises names only tests that exist, and has no id twice. Ten promises had been reworded without a row that
 says so, and now have one.
+
+## The later changes
+
+Another model read the changes up to a05d4fa6, and ran nothing. Spare owners, the batches of old values, the quotas' larger
+disks and the last puts' wait keep their verdicts. These are looser, and still are:
+
+- The tests of receipts and of stops without masters now need a farewell. That is [bug 996](bugs/996-an-owner-outwaits-crashed-masters.md).
+- `WithoutMastersNoRecordCountsThatIsOlderThanADeath` has no case with a farewell, in which the owner would probably go.
+- The fuzzer of the disk's index checks bounds with its own copy of the rule, and builds no valid tail.
+- `lost_to_a_power_cut` no longer reads while the owners boot.

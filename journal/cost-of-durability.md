@@ -22,6 +22,15 @@ No answer was wrong, and no put was refused. Of the hits, 57% were local on chat
 In the two slow runs the VM had waited 1.3 and 8.8 s for its host's cores, against 0.3 to 0.6 s in the others. Seven more
 pairs on chat were spoiled by waits of 6 to 89 s. Their median p99 was 106 and 117 ms, and their CPU time 145.9 and 145.8 s.
 
+Four more pairs compared a05d4fa6. The p99 followed the VM's wait again, in both commits:
+
+| | b807402b | a05d4fa6 |
+|---|---|---|
+| Chat: a restore's p99, ms | 33.9, 69.5, 22.5, 21.6 | **311**, 26.3, 25.8, 21.8 |
+| The VM's wait for cores, s | 19, 30, 0.7, 0.2 | 57, 2.2, 2.1, 0.3 |
+
+So no cost is shown, and one of a few percent is not ruled out.
+
 ## The size
 
 The prototype had fewer lines than 0.3, and we expected that to hold. It did not: it had left out format 13, the time before

@@ -8,6 +8,6 @@
 
 **The fix.** One rule covers both: without a lease, nothing counts unless the leases ended with a master's farewell. Format 12 has no farewell, so amid an upgrade the owner stays.
 
-**The tests.** `test_nor_does_it_count_on_a_holder_that_is_cut_off_too`, the simulator's story `kReleased`, and `WithoutMastersNoRecordCountsThatIsOlderThanADeath`, which is back from 0.3.
+**The tests.** `test_nor_does_it_count_on_a_holder_that_is_cut_off_too`, the simulator's story `kReleased`, and `WithoutMastersNoRecordCountsThatIsOlderThanADeath`, which is back from 0.3. That one passes only because no farewell comes in it: the code has no rule about deaths any more.
 
 **What is left.** [A stall](996-an-owner-outwaits-crashed-masters.md) where there is no farewell, and [the same loss](997-a-farewell-outlasts-the-masters-absence.md) where a farewell misleads.

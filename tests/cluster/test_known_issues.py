@@ -13,6 +13,14 @@ def test_the_known_issues_list_exactly_the_bugs_that_tests_excuse():
     assert [name for _, name in rows if f"def {name}(" not in tests] == []
 
 
+def test_the_readme_names_only_open_bugs():
+    listed = (ROOT / "docs/operating/known-issues.md").read_text()
+    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    assert [
+        bug for bug in re.findall(r"\((K?\d+)\)", section) if f"\n| {bug} |" not in listed
+    ] == []
+
+
 def test_the_promises_name_the_same_open_bugs():
     bug = r"\bK?\d+\b"
     listed = re.findall(

@@ -68,6 +68,7 @@ def test_the_order_erases_only_the_disks_of_the_fleet_that_it_names(start_cluste
     former = format_anew(fleet, after_a_power_cut=True)
     for owner in (*fleet.owners, other.owners[1]):
         owner.crash()
+    other.keepers[1].kill()  # With that disk and that name, the stranger would pass for its owner.
     shutil.rmtree(fresh.disk)
     shutil.rmtree(stranger.disk)
     shutil.move(other.owners[1].disk, stranger.disk)

@@ -15,8 +15,8 @@ from harness import BIN, KIB, PATIENCE, Cluster, payload, put_eventually, runnin
 from reboots import Start, boot, contents, roll, shut_down
 from released import RELEASED_BIN
 
-WORKLOADS = {"chat": ("--workload", "chat", "--shrink", 8, "--load", 0.5)} | {
-    Path(trace).stem: ("--trace", trace, "--block-size", "64KiB", "--load", 2)
+WORKLOADS = {"chat": ("--workload", "chat", "--shrink", 8, "--load", 1)} | {
+    Path(trace).stem: ("--trace", trace, "--block-size", "16KiB", "--load", 10)
     for trace in os.environ.get("POOLKV_TRACES", "").split()
 }
 PINS = {f"pin/{number}": payload(number, 3 * KIB << number % 8) for number in range(100)}
@@ -42,7 +42,7 @@ def main_job(fleet: Cluster, workload: str, seconds: int) -> Iterator[None]:
 
 @pytest.mark.parametrize("workload", WORKLOADS)
 def test_every_byte_is_right_and_no_pin_is_lost(start_cluster: Start, workload: str) -> None:
-    flags = ("--shards", 4, "--disk", "192MiB", "--owner-flags=--encrypt-data")
+    flags = ("--shards", 4, "--disk", "96MiB", "--owner-flags=--encrypt-data")
     fleet = start_cluster(owners=3, pool_mib=64, flags=flags, programs=RELEASED_BIN)
     with fleet.owners[0].connect() as store:
         for key, value in PINS.items():
