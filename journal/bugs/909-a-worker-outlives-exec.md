@@ -20,4 +20,4 @@ An `exec` counts as a death, so rooms that were written in place stay out of use
 
 **The cost.** One more descriptor in the owner for each worker.
 
-**The tests.** test_exec.py, of which eight cases fail with 0.3's owner. The ninth shows that no living worker passes for dead. `Lifetime.AWorkerThatCallsExecHoldsNothing` fails without `end-at-exec`.
+**The tests.** test_exec.py, of which eight cases fail with 0.3's owner. The ninth shows that no living worker passes for dead. `Worker.ThatCallsExecHoldsNothing` fails without `end-at-exec`.

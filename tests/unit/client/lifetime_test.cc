@@ -120,20 +120,6 @@ TEST_F(Lifetime, AForkedChildLeavesItsParentsLeasesAlone) {
   EXPECT_THAT(slot->commit(), IsOk());
 }
 
-TEST_F(Lifetime, AWorkerThatCallsExecHoldsNothing) {
-  ASSERT_THAT(client_.put("key", value_), IsOk());
-  Process worker([&] {
-    const auto view = Client::connect(socket_, kPatience)->get("key", kPatience);
-    raise(SIGSTOP);
-    return execlp("sleep", "sleep", "600", nullptr);
-  });
-  ASSERT_TRUE(eventually([&] { return owner_->leased() == 1; }));
-  EXPECT_TRUE(eventually([&] {
-    worker.signal(SIGCONT);
-    return owner_->leased() == 0;
-  }));
-}
-
 TEST_F(Lifetime, InAForkedChildNothingElseGetsTheAddressesOfThePool) {
   ASSERT_THAT(client_.put("key", value_), IsOk());
   const View view = **client_.get("key");
@@ -171,6 +157,26 @@ TEST(Worker, KeepsWhatItHoldsWhileStoppedAndLosesItByDying) {
   EXPECT_TRUE(eventually([&] { return owner.leased() == 1 && owner.reserved() == 1; }));
   worker.signal(SIGKILL);
   EXPECT_TRUE(eventually([&] { return owner.leased() + owner.reserved() == 0; }));
+}
+
+// It is forked before the owner has threads, or ThreadSanitizer would let it start none.
+TEST(Worker, ThatCallsExecHoldsNothing) {
+  const TemporaryFolder folder;
+  Process worker([&] {
+    eventually([&] { return Client::connect(folder / "socket").ok(); });
+    Client client = *Client::connect(folder / "socket", kPatience);
+    const auto put = client.put("key", pattern(10, 1), {}, kPatience);
+    const auto view = client.get("key", kPatience);
+    raise(SIGSTOP);
+    return execlp("sleep", "sleep", "600", nullptr);
+  });
+  const LoneOwner owner(folder / "socket");
+  ASSERT_TRUE(eventually([&] { return owner.facts().oldest_lease_seconds >= 1; }));
+  ASSERT_EQ(owner.leased(), 1);
+  EXPECT_TRUE(eventually([&] {
+    worker.signal(SIGCONT);
+    return owner.leased() == 0;
+  }));
 }
 
 }  // namespace
