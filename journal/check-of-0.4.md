@@ -56,3 +56,9 @@ In 32004 an owner with a failed disk stayed for 45 s. In 31002 a recovery took 5
 
 **It does not cover** the limit of pins (M44), witnessed writes (R13), cut-off owners' repairs (G50), shared kernels (G51), changed settings (G25), `erase-disks` (G35), `exec` (C8), renewed credentials (S6),
 values from before format 12, the refusal of old programs, engines or Kubernetes. Blackouts excuse every unpinned loss, and under the lowest write limit every loss.
+
+## After the last fixes
+
+At a05d4fa6, the five scenarios held in all 25 runs, on seeds 5429170 to 5429174. So did 10,000 simulator seeds of
+`--disks --kept-pools` from 140000000. Neither covers [bug 997](bugs/997-a-farewell-outlasts-the-masters-absence.md), and
+[the seeds that failed earlier](failing-seeds.md) remain untraced.
