@@ -69,3 +69,26 @@ word was not caught. For a pin, only the loss of a disk is an excuse now.
   `Departures` and `DrainLine`, turned out to serve drains and not the negotiation.
 - We had reckoned with 130 lines fewer, and the code is about 100 longer. Receipts and named stages took more than the
   negotiation gave back.
+
+## Receipts removed
+
+Receipts let an owner without a sound disk stop without masters. They lost values three times: in bugs
+[980](bugs/980-a-cut-off-owner-goes-on-a-lost-disk.md), [995](bugs/995-a-cut-off-owner-goes-on-a-released-holder.md) and
+[997](bugs/997-a-farewell-outlasts-the-masters-absence.md). Each time, an owner that was cut off took a running fleet for
+one that had shut down. No message can tell the two apart, since the cut may begin just after it.
+
+| Option | Verdict |
+|---|---|
+| Let any owner with a lease end the farewell | A cut can hide those too. |
+| Let a farewell expire | The window gets shorter, and stays. |
+| Await every owner's answer, as 0.3 did | It is safe, and stalls as soon as one host has gone unheard. It is the negotiation that bred eight bugs. |
+| **Count on nothing without a lease** | Chosen. It is [a stall](bugs/684-a-bad-disk-keeps-its-host-on.md), and only of an owner whose disk is bad or absent. |
+
+Such an owner has nothing to write, so to be killed costs it no more than to go. What is paid is the wait of its host's
+service manager. 0.3 did go in the simplest order of signals, so in that case this release is slower to stop.
+
+Receipts, the farewell, and the trust in a holder's sound disk went together, with six sabotage switches. The kept pool's
+table is 0.3's again.
+
+**The model had excused these losses.** It let any owner off that had not heard of a lost copy. Now it excuses only a loss
+that the masters' record does not show, and so catches a closed disk that counts on an old record.

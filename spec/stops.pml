@@ -1,30 +1,25 @@
 /* One value on three owners that stop in order, each with a sound disk or without one.
  *
  * An owner with a sound disk writes the value, closes the disk and goes. One without goes on another
- * holder's word or, as a last resort, on the receipt of a holder that has closed its disk. Owners
- * hear of the record at any later time or never, so every stop may be one without masters. Any move
+ * holder's word or, as a last resort, on the closed disk of a holder that has read the value back.
+ * Either needs a current record. Owners hear of the record at any later time or never. Any move
  * may be ordered at any time. A replaced holder with any disk stays as a former one, until its
  * successor has synced or, for a value that is not pinned, has no sound disk.
  *
- * No stop or removal may take the last copy along, unless a copy was lost and the owner that stops
- * has not heard of that. For a pin it takes the loss of a disk, and while none is lost, a pin for
- * which there is a receipt is on a named disk.
+ * No stop or removal may take the last copy along, unless a copy was lost and the record does not
+ * show that. For a pin it takes the loss of a disk, and while none is lost, a pin that
+ * was read back is on a named disk.
  *
  * Room and time are left out, and a word is used as it is given. -DMOVES and -DFAULTS widen the
  * search. Every stop counts as a fault.
  *
  *   BREAK=1   a stop writes undecided copies too
- *   BREAK=2   a receipt is only for a copy that was read back
+ *   BREAK=2   a closed disk counts only for a copy that was read back
  *   BREAK=3   and for none that is undecided
- *   BREAK=4   a receipt names its holder
- *   BREAK=5   it ends when that is fenced, as by a successor
- *   BREAK=6   and when that is off the record
- *   BREAK=7   its end is written to the kept pool
- *   BREAK=8   on a record that may be old, only a holder with a sound disk counts
- *   BREAK=9   a holder gives its word only if its own record names the asker,
- *   BREAK=10  or is still to come while it has no receipt
- *   BREAK=11  a replaced holder stays as a former one
- *   BREAK=12  an owner with the last copy is not removed
+ *   BREAK=4   a closed disk counts only on a current record
+ *   BREAK=5   and so does a holder's word
+ *   BREAK=6   a replaced holder stays as a former one
+ *   BREAK=7   an owner with the last copy is not removed
  */
 #ifndef BREAK
 #define BREAK 0
@@ -53,8 +48,8 @@ bool is_pinned;
 /* The owners. An undecided copy is one of a move, or one that an heir has yet to claim. */
 byte up = ALL, has_disk, sound, in_memory, on_disk, rotten, undecided;
 byte record[N];  /* The holders, as last heard. */
-byte receipt[N] = NOBODY, kept_receipt[N] = NOBODY;
-byte is_outdated;  /* The holder that its receipt names has been fenced. */
+byte closed[N] = NOBODY;  /* A holder that has read the value back for it, and closed its disk. */
+byte is_outdated;         /* That holder has been fenced. */
 
 byte moves, faults;
 byte unaware;  /* Of a copy that was lost. */
@@ -63,11 +58,12 @@ hidden byte i, had;
 
 #define GOOD_ROWS (on_disk & ~rotten)
 #define COPIES (NAMED & (in_memory | GOOD_ROWS))
-#define HAS_RECEIPT(o) (receipt[o] != NOBODY)
+#define WAS_READ_FOR(o) (closed[o] != NOBODY)
+#define IS_CURRENT(o) (record[o] == holders && !IS(undecided, o))
 
 inline check() {
   assert(!is_pinned || has_lost_disk || (NAMED & GOOD_ROWS) ||
-         !HAS_RECEIPT(0) && !HAS_RECEIPT(1) && !HAS_RECEIPT(2))
+         !WAS_READ_FOR(0) && !WAS_READ_FOR(1) && !WAS_READ_FOR(2))
 }
 
 /* ---- The masters. */
@@ -86,7 +82,7 @@ inline unname(o) {
 inline fence(o) {
   for (i : 0 .. N - 1) {
     DROP(record[i], o);
-    is_outdated = (kept_receipt[i] == o -> is_outdated | BIT(i) : is_outdated)
+    is_outdated = (closed[i] == o -> is_outdated | BIT(i) : is_outdated)
   }
 }
 
@@ -103,7 +99,7 @@ inline take(o, replaced) {
   ADD(holders, o);
   DROP(waiting, replaced);
   if
-  :: IS(has_disk, replaced) && RULE(11) -> ADD(formers, replaced)
+  :: IS(has_disk, replaced) && RULE(6) -> ADD(formers, replaced)
   :: else
   fi;
   waiting = (formers -> waiting | BIT(o) : 0)
@@ -132,8 +128,7 @@ inline end_wait(o) {
 inline forget_memory(o) {
   DROP(in_memory, o);
   DROP(is_outdated, o);
-  receipt[o] = NOBODY;
-  kept_receipt[o] = NOBODY
+  closed[o] = NOBODY
 }
 
 inline erase_row(o) {
@@ -141,19 +136,14 @@ inline erase_row(o) {
   DROP(rotten, o)
 }
 
-#define HAS_RECEIPT_ENDED(o) \
-  (HAS_RECEIPT(o) && RULE(4) && \
-   (IS(is_outdated, o) && RULE(5) || !IS(holders, receipt[o]) && RULE(6)))
 inline hear(o) {
   record[o] = holders;
   DROP(undecided, o);
   DROP(unaware, o);
   if
-  :: HAS_RECEIPT_ENDED(o) && RULE(7) ->
-    receipt[o] = NOBODY;
-    kept_receipt[o] = NOBODY;
+  :: WAS_READ_FOR(o) && (IS(is_outdated, o) || !IS(holders, closed[o])) ->
+    closed[o] = NOBODY;
     DROP(is_outdated, o)
-  :: HAS_RECEIPT_ENDED(o) && !RULE(7) -> receipt[o] = NOBODY
   :: else
   fi;
   if
@@ -176,7 +166,8 @@ inline go_down(o) {
 /* With its pool kept. The heir may never reach the masters, and its fence counts from its claim. */
 inline restart(o) {
   record[o] = 0;
-  receipt[o] = kept_receipt[o];
+  closed[o] = NOBODY;
+  DROP(is_outdated, o);
   undecided = undecided | in_memory & BIT(o)
 }
 
@@ -187,14 +178,13 @@ inline boot(o) {
 
 #define KNOWS_IT_HOLDS(o) (IS(record[o], o) && !IS(undecided, o))
 #define SHARE(p, o) (IS(up & in_memory, p) && KNOWS_IT_HOLDS(p) && IS(record[p], o))
-inline give_receipts(o) {
+inline tell_of_closing(o) {
   for (i : 0 .. N - 1) {
     if
     :: i != o && SHARE(i, o) ->
-      receipt[i] = o;
-      kept_receipt[i] = o;
+      closed[i] = o;
       DROP(is_outdated, i)
-    :: i != o && IS(up & in_memory, i) && IS(undecided, o) && !RULE(3) -> receipt[i] = o
+    :: i != o && IS(up & in_memory, i) && IS(undecided, o) && !RULE(3) -> closed[i] = o
     :: else
     fi
   }
@@ -210,7 +200,7 @@ inline close(o, reads_back) {
   fi;
   if
   :: reads_back && IS(on_disk, o) && (!IS(rotten, o) || !RULE(2)) &&
-     (KNOWS_IT_HOLDS(o) || !RULE(3)) -> give_receipts(o)
+     (KNOWS_IT_HOLDS(o) || !RULE(3)) -> tell_of_closing(o)
   :: else
   fi;
   go_down(o);
@@ -220,17 +210,21 @@ inline close(o, reads_back) {
 /* A holder that gives its word has read its copy. */
 #define STAYS(p, o) \
   (p != o && IS(record[o], p) && IS(up & (in_memory | GOOD_ROWS & sound), p) && \
-   (IS(record[p], p) && IS(record[p], o) || !RULE(9) || \
-    IS(undecided, p) && (!HAS_RECEIPT(p) || !RULE(10))) && \
-   (record[o] == holders || IS(sound, p) || !RULE(8)))
+   (IS(record[p], p) && IS(record[p], o) || IS(undecided, p)) && \
+   (IS_CURRENT(o) || !RULE(5)))
+#define IS_ON_CLOSED_DISK(o) \
+  (WAS_READ_FOR(o) && \
+   (IS_CURRENT(o) && IS(holders & ~up, closed[o]) && !IS(is_outdated, o) || !RULE(4)))
 #define CAN_LEAVE(o) \
   (IS(up & ~sound, o) && \
-   (!IS(in_memory, o) || HAS_RECEIPT(o) || \
+   (!IS(in_memory, o) || IS_ON_CLOSED_DISK(o) || \
     !IS(undecided, o) && (STAYS(0, o) || STAYS(1, o) || STAYS(2, o))))
+#define IS_EXCUSED(o) \
+  (IS(unaware, o) && record[o] == holders && (has_lost_disk || !is_pinned))
 inline leave(o) {
-  had = COPIES;
+  had = (IS_EXCUSED(o) -> 0 : COPIES);
   go_down(o);
-  assert(COPIES || !had || IS(unaware, o) && (has_lost_disk || !is_pinned))
+  assert(COPIES || !had)
 }
 
 /* ---- Losses, and the operator. */
@@ -255,7 +249,7 @@ inline lose_disk(o) {
   has_lost_disk = true
 }
 
-#define CAN_REMOVE(o) (IS(NAMED & ~up, o) && (COPIES != BIT(o) || !RULE(12)))
+#define CAN_REMOVE(o) (IS(NAMED & ~up, o) && (COPIES != BIT(o) || !RULE(7)))
 inline remove(o) {
   had = COPIES;
   lose_disk(o);

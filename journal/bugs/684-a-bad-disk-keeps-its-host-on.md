@@ -16,8 +16,8 @@ current at some time since the last death that this owner has heard of.
 
 That owner still stayed if a host died unheard as the quorum went or later, or if it restarted without masters itself.
 
-**The fix** replaces all that with [receipts](../stops.md), which lie in the kept pool and need no word of other owners. Of the masters they need only [a farewell](980-a-cut-off-owner-goes-on-a-lost-disk.md), so the owner still stays if the quorum ends by a crash.
+**The second fix** was [receipts](../stops.md#receipts), which lay in the kept pool. They lost values three times, and [were removed](../stops.md#receipts-removed).
 
-**The tests.** `test_a_host_with_a_bad_disk_powers_off`, `Receipts.*`, and `test_poweroff_without_masters.py`.
+**Open.** Without a quorum of the masters, an owner that holds values and has no sound disk stays until it is killed. It loses no more then than if it had gone. An order that says that the fleet shuts down could end the stall where an operator gives one.
 
-**The cost.** Without masters, such a stop takes ten seconds at least. An heir whose own disk was sound has no receipts, which is [bug 940](940-an-heir-without-masters-stays.md).
+**The tests.** `test_a_host_with_a_bad_disk_powers_off`, and `test_an_owner_with_a_bad_disk_stops_after_the_masters_have_crashed`.

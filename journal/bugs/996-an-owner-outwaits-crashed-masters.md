@@ -4,6 +4,6 @@
 
 **The cause.** Without a farewell, the owner sees the same as when it is cut off. To go then lost values in bugs [980](980-a-cut-off-owner-goes-on-a-lost-disk.md) and [995](995-a-cut-off-owner-goes-on-a-released-holder.md).
 
-**A fix** would accept that answer of every other owner in place of a farewell.
+**Merged** into [bug 684](684-a-bad-disk-keeps-its-host-on.md) when [the farewell was removed](../stops.md#receipts-removed).
 
 **The test.** `test_an_owner_with_a_bad_disk_stops_after_the_masters_have_crashed`.

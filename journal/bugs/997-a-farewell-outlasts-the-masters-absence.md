@@ -4,6 +4,6 @@
 
 **The cause.** A farewell tells of the past, and only a new lease ends it.
 
-**A fix** would ask the other owners, and let any that has a lease end the farewell. That leaves a cut that hides those too. To await every answer, as 0.3 did, closes it, and brings [bug 684](684-a-bad-disk-keeps-its-host-on.md) back.
+**The fix.** It was the third loss of one mechanism, so the mechanism went: [nothing counts without a lease](../stops.md#receipts-removed). That brings [bug 684](684-a-bad-disk-keeps-its-host-on.md) back, which is a stall.
 
-**The test.** `test_nor_does_it_if_the_masters_have_come_back_unheard` shows that the owner goes.
+**The test.** `test_nor_does_it_if_the_masters_have_come_back_unheard`.

@@ -13,11 +13,10 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 137: a host that takes over a running master's host name never succeeds it](137-a-host-name-moves.md)
 - [Bug 150: a worker can block its owner by punching holes in its own files](150-holes-in-mailboxes.md)
 - [Bug 671: a master that was cut off from both others never stopped](671-a-cut-off-master-never-stops.md)
+- [Bug 684: a host with a bad disk did not power off without masters](684-a-bad-disk-keeps-its-host-on.md)
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
-- [Bug 996: an owner without a sound disk stays if the masters went without a farewell](996-an-owner-outwaits-crashed-masters.md)
-- [Bug 997: an owner that is cut off counts on a farewell, though the masters run again](997-a-farewell-outlasts-the-masters-absence.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -311,7 +310,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 681: a rolling restart still evicts from pools that are quite full](681-restarts-of-full-pools-evict.md)
 - [Bug 682: a copy that was made during the last run passed for the disk](682-a-snapshot-passes-for-the-disk.md)
 - [Bug 683: an owner with a bad disk stayed if it had missed another's closing](683-a-missed-closing-holds-a-stop.md)
-- [Bug 684: a host with a bad disk did not power off without masters](684-a-bad-disk-keeps-its-host-on.md)
 - [Bug 685: repairs into pools took the places of unread disks](685-repairs-displace-unread-disks.md)
 - [Bug 686: a disk that was mended by a restart never got what it had missed](686-a-mended-disk-never-catches-up.md)
 - [Bug 690: a task that only looked at a call freed it from its maker's timeout](690-an-onlooker-takes-a-call.md)
@@ -429,6 +427,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 990: a small disk evicted values within a quota before a flood's unwritten ones](990-unwritten-floods.md)
 - [Bug 991: the simulator required a put where pins left no room](991-a-disk-full-of-pins.md)
 - [Bug 995: an owner that was cut off went on the word of a released holder](995-a-cut-off-owner-goes-on-a-released-holder.md)
+- [Bug 996: an owner without a sound disk stays if the masters went without a farewell](996-an-owner-outwaits-crashed-masters.md)
+- [Bug 997: an owner that is cut off counts on a farewell, though the masters run again](997-a-farewell-outlasts-the-masters-absence.md)
 - [Bug 1005: a disk whose last sync has failed is passed over for the whole drain timeout](1005-a-recovered-disk-is-passed-over-in-a-stop.md)
 - [Bug 1006: an old value was lost though its disk had it](1006-an-unclaimed-row-gives-a-crc.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)

@@ -191,13 +191,6 @@ enum class Safeguard {
   kWriteInLaps,           // What has found no room on that disk is tried again.
   kClaimTwinsAtShutdown,  // A disk that is in doubt holds up no shutdown.
   kWriteUndecided,        // A stop writes undecided copies too.
-  // An owner that stops without a sound disk.
-  kEndReceiptsAtFence,    // A receipt ends when its holder is fenced,
-  kEndReceiptsOffRecord,  // or is off the record.
-  kKeepReceipts,          // It lasts as long as the pool.
-  kRecordBeforeWord,      // An heir with a receipt gives no word before it has the record.
-  kAwaitFarewell,   // Without a lease, a receipt counts only if the masters have stopped in order.
-  kTrustOnlyDisks,  // On a record that may be old, only a holder with a sound disk counts.
   // Last copies. Short of force, the root gives up none
   kGuardRemovals,      // for an order,
   kGuardLeftDisks,     // or for a successor that leaves a disk behind,

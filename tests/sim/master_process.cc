@@ -157,7 +157,6 @@ void MasterProcess::recover(const protocol::RecoveryOrder& order) {
 
 void MasterProcess::stop() {
   after(0ms, [this] {
-    add_step(*consensus_thread_, [this](Time) { master_->bid_farewell(); });
     node_->leave();
     is_stopping_ = true;
   });

@@ -23,12 +23,11 @@ void tell_to_stop(OwnerProcess& owner) {
 
 // What has become of the other holder by the time that an owner without a disk stops.
 enum class Simulation::Partner : uint8_t {
-  kClosed,     // It has shut down. A row of its may have rotted before.
-  kEmptied,    // It has shut down, and come back with an empty disk.
-  kReplaced,   // It has shut down and been replaced, and its successor is lost.
-  kDismissed,  // It has no disk. It has been replaced unawares, and its successor is lost.
-  kOutlived,   // It has been replaced unawares and shut down, and its successor stops too.
-  // In the last two stories no master says farewell.
+  kClosed,       // It has shut down. A row of its may have rotted before.
+  kEmptied,      // It has shut down, and come back with an empty disk.
+  kReplaced,     // It has shut down and been replaced, and its successor is lost.
+  kDismissed,    // It has no disk. It has been replaced unawares, and its successor is lost.
+  kOutlived,     // It has been replaced unawares and shut down, and its successor stops too.
   kLostUnheard,  // It has shut down, and its disk is lost.
   kReleased,     // It has been replaced and released unawares, and its successor is lost.
 };
@@ -54,7 +53,7 @@ void Simulation::shut_down_all_without_masters() {
   oracle_.forbid_losses({});
 }
 
-// The value must outlast the stop. And if the closed disk has it, the stop must end.
+// The value must outlast the stop. Once the masters are back in reach, the stop must end.
 void Simulation::stop_without_disk_or_masters() {
   const auto story = static_cast<Partner>(world_.random.below(7));
   world_.log("an owner stops without disk or masters, in story " + std::to_string(raw(story)));
@@ -85,8 +84,7 @@ void Simulation::stop_without_disk_or_masters() {
     leaver.kill();
     leaver.start();
   }
-  const bool has_gone = stop_or_stay(leaver);
-  world_.require(has_gone || story != Partner::kClosed, "a receipt has not let its owner go");
+  stop_or_stay(leaver);
 
   network_.heal();
   std::ranges::for_each(owners_, &OwnerProcess::start_if_dead);
@@ -108,7 +106,7 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
         partner.drive()->flip_a_bit();
       }
       shut_down(partner);
-      see_masters_stop(leaver);
+      cut_from_masters(leaver);
       break;
     case Partner::kEmptied:
       shut_down(partner);
@@ -118,15 +116,15 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
       partner.drive()->replace({});
       partner.start();
       await([&] { return leaver.core().fleet().is_fenced(second) ? "" : "a fence is unheard"; });
-      see_masters_stop(leaver);
+      cut_from_masters(leaver);
       break;
     case Partner::kReplaced:
       shut_down(partner);
       successor = replace_holder(partner, leaver);
-      see_masters_stop(leaver);
+      cut_from_masters(leaver);
       break;
     case Partner::kDismissed:
-      see_masters_stop(leaver);
+      cut_from_masters(leaver);
       cut_from_masters(partner);
       successor = replace_holder(partner, leaver);
       break;
@@ -136,19 +134,17 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
           start_without_disk(owner);
         }
       }
-      see_masters_stop(leaver);
+      cut_from_masters(leaver);
       cut_from_masters(partner);
       successor = replace_holder(partner, leaver);
       shut_down(partner);
       break;
     case Partner::kLostUnheard:
       shut_down(partner);
-      world_.run_for(5s);  // So that no earlier farewell explains the silence.
       cut_from_masters(leaver);
       partner.drive()->replace({});
       break;
     case Partner::kReleased:
-      world_.run_for(5s);  // As above.
       cut_from_masters(leaver);
       cut_from_masters(partner);
       successor = replace_holder(partner, leaver);
@@ -191,17 +187,6 @@ void Simulation::cut_from_masters(const OwnerProcess& owner) {
   }
 }
 
-// They go on for the others, as if they had come back at once.
-void Simulation::see_masters_stop(OwnerProcess& owner) {
-  const protocol::FromMaster farewell = protocol::Farewell{};
-  const LinkId link = owner.core().links().last_leader(kRootGroup);
-  world_.require(
-      link == LinkId{} || owner.core().on_master_batch(
-                              link, encode(farewell, protocol::Farewell::kSince), owner.clock()),
-      "a farewell is refused");
-  cut_from_masters(owner);
-}
-
 void Simulation::start_without_disk(OwnerProcess& owner) {
   owner.kill_with_pool();
   owner.drive()->faults = {.is_unusable = true};
@@ -236,19 +221,17 @@ void Simulation::claim_and_miss_the_answer(OwnerProcess& owner) {
                  protocol::names(record.holders, owner.incarnation());
     });
   }
-  see_masters_stop(owner);
+  cut_from_masters(owner);
 }
 
 // One that goes takes its pool along.
-bool Simulation::stop_or_stay(OwnerProcess& owner) {
+void Simulation::stop_or_stay(OwnerProcess& owner) {
   tell_to_stop(owner);
   world_.run_for(1ms);
-  const bool has_gone = world_.run_until([&] { return goes(owner); }, kTimeToLastResort);
-  if (has_gone) {
+  if (world_.run_until([&] { return goes(owner); }, kTimeToLastResort)) {
     world_.log(owner.name() + " has gone");
     owner.kill_with_pool();
   }
-  return has_gone;
 }
 
 // Each is started again once it has gone.

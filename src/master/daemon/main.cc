@@ -1,8 +1,6 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "admin/status_page.h"
 #include "base/scheduling.h"
 #include "consensus/storage/file_disk.h"
@@ -19,7 +17,6 @@ namespace poolkv::master {
 namespace {
 
 constexpr Duration kHandoverDeadline = 2s;
-constexpr Duration kTimeForFarewell = 100ms;  // The link threads may hold frames back.
 
 // A failing disk fails again at every retry.
 void log_disk_trouble(const Error& error) {
@@ -63,7 +60,6 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
   std::optional<Time> exit_by;
   const auto stop = [&] {
     spdlog::info("stopping: handing over the groups that this master leads");
-    server.bid_farewell();
     server.node().leave();
     exit_by = exit_by ? Clock::now() : Clock::now() + kHandoverDeadline;
   };
@@ -91,7 +87,6 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
     end_if_misconfigured(options, vitals.fleet_settings());
   }
   server.poll();
-  std::this_thread::sleep_for(*exit_by - kHandoverDeadline + kTimeForFarewell - Clock::now());
   spdlog::info("stopped");
   // Nothing depends on a tidy end, and a stalled disk's threads could never be joined.
   service::exit_at_once(0);

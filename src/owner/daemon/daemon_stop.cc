@@ -110,7 +110,6 @@ void Daemon::stop_when_drained() {
   const size_t last_copies = complains ? core_.graceful_stop().last_copies() : 0;
   const size_t unwritten = complains ? core_.graceful_stop().unwritten() : 0;
   const bool is_shutting_down = core_.fleet().leaves_values_on_disk();
-  const bool is_on_old_records = core_.shutdown().has_gone_on_old_records();
   lock.unlock();
   if (is_shutting_down && unwritten > 0) {
     spdlog::warn(
@@ -127,12 +126,7 @@ void Daemon::stop_when_drained() {
   if (!goes) {
     return;
   }
-  if (is_on_old_records) {
-    spdlog::warn("stopping without the masters: as last heard, other disks have what is left");
-    if (is_pool_kept_) {
-      exit_and_keep_pool();  // One of those disks may have been lost since.
-    }
-  } else if (is_shutting_down) {
+  if (is_shutting_down) {
     spdlog::info("stopping: the disk has what is left, for the next start");
   } else if (is_drained) {
     spdlog::info("stopping: nothing is left to move");

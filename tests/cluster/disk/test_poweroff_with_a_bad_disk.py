@@ -1,17 +1,22 @@
-"""Bug 684: a host with a bad disk powers off too, though the masters have gone before it."""
+"""A host with a bad disk powers off too, unless the masters have gone before it (bug 684)."""
 
 import os
 import signal
-from itertools import product
 
 import pytest
 
 from harness import put_eventually, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, shut_down, start_with_disks
 
 
 @pytest.mark.parametrize(
-    ("masters_go", "order"), [*product([False, True], ["last", "third"]), (True, "restarted")]
+    ("masters_go", "order"),
+    [
+        (False, "last"),
+        (False, "third"),
+        *(pytest.param(True, at, marks=known_bug(684)) for at in ("last", "third", "restarted")),
+    ],
 )
 def test_a_host_with_a_bad_disk_powers_off(
     start_cluster: Start, masters_go: bool, order: str
@@ -35,7 +40,8 @@ def test_a_host_with_a_bad_disk_powers_off(
         wait_until(lambda: bad.log().count("running without the disk") == 2, "it runs")
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        with promise():
+            wait_until(lambda: not bad.is_running(), "it has gone", 25)
     finally:
         bad.kill()
     shut_down(fleet.owners[2:4] if order == "third" else [])

@@ -57,7 +57,7 @@ def fill_two_of_three(hosts: Hosts) -> tuple[Node, Node, Node, Node]:
     return master, diskless, sound, start_owner(2, has_disk=True)
 
 
-def test_no_heir_goes_on_the_receipt_of_an_owner_that_was_removed(start_cluster: Start) -> None:
+def test_no_heir_counts_on_the_disk_of_an_owner_that_was_removed(start_cluster: Start) -> None:
     fleet = close_a_disk_beside_a_bad_one(start_cluster)
     bad, sound = fleet.owners
     fleet.tool("remove", sound.name, "--force")
@@ -74,19 +74,6 @@ def test_no_heir_goes_on_the_receipt_of_an_owner_that_was_removed(start_cluster:
     boot([*fleet.masters, sound])
     assert bad.exit_status() == 0
     assert contents(sound, VALUES) == VALUES
-
-
-def test_one_that_goes_on_receipts_leaves_its_pool_with_the_keeper(start_cluster: Start) -> None:
-    """So its copies outlast even the loss of that disk, of which it could not hear."""
-    fleet = close_a_disk_beside_a_bad_one(start_cluster)
-    bad, sound = fleet.owners
-    shut_down(fleet.masters)
-    wait_until(lambda: not bad.is_ready(), "its leases have ended")
-    shut_down([bad])
-    assert "stopping without the masters" in bad.log()
-    boot([*fleet.masters, bad])
-    sound.restart([*sound.argv, "--fresh"])
-    assert contents(bad, VALUES) == VALUES
 
 
 def test_one_that_is_only_cut_off_counts_on_no_closed_disk(hosts: Hosts) -> None:
@@ -122,8 +109,8 @@ def test_nor_does_it_count_on_a_holder_that_is_cut_off_too(hosts: Hosts) -> None
     assert contents(spare, VALUES) == VALUES
 
 
-@known_bug(997)
 def test_nor_does_it_if_the_masters_have_come_back_unheard(hosts: Hosts) -> None:
+    """Bug 997."""
     master, diskless, sound, spare = fill_two_of_three(hosts)
     for host in (3, 4):  # So that most owners answer the master's roll call.
         wait_until(hosts.start_owner(host, masters_at("m0")).is_ready, "another owner is ready")
@@ -134,13 +121,12 @@ def test_nor_does_it_if_the_masters_have_come_back_unheard(hosts: Hosts) -> None
         wait_until(spare.is_ready, "the master serves again")
         os.kill(diskless.pid, signal.SIGTERM)
         time.sleep(15)  # Until it would take a last resort.
-        has_stayed = diskless.is_running()
+        assert diskless.is_running()
     assert diskless.exit_status() == 0
-    with promise():
-        assert has_stayed
+    assert contents(spare, VALUES) == VALUES
 
 
-@known_bug(996)
+@known_bug(684)
 def test_an_owner_with_a_bad_disk_stops_after_the_masters_have_crashed(
     start_cluster: Start,
 ) -> None:

@@ -1,4 +1,4 @@
-"""Owners of this release and of 0.3 stop beside each other, and a rollback finds no receipt."""
+"""Owners of this release and of 0.3 stop beside each other, and a rollback finds its pool."""
 
 import os
 import signal
@@ -40,7 +40,7 @@ def test_an_owner_with_a_bad_disk_goes_after_one_of_the_other_release(
     assert contents(sound, VALUES) == VALUES
 
 
-def test_no_pool_has_a_receipt_while_it_may_go_back(start_cluster: Start) -> None:
+def test_an_heir_that_has_stayed_without_masters_may_go_back(start_cluster: Start) -> None:
     fleet = close_a_disk_beside_a_bad_one(start_cluster, is_bad_one_new=True)
     bad, sound = fleet.owners
     shut_down(fleet.masters)
@@ -48,7 +48,7 @@ def test_no_pool_has_a_receipt_while_it_may_go_back(start_cluster: Start) -> Non
     boot([bad])
     wait_until(lambda: bad.log().count("running without the disk") == 2, "it runs")
     os.kill(bad.pid, signal.SIGTERM)
-    time.sleep(15)  # Until it would go on receipts.
+    time.sleep(15)  # Until it would take a last resort.
     assert bad.is_running()
 
     bad.crash()

@@ -3,7 +3,7 @@ target_include_directories(poolkv_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
-                               handover_test.cc shutdown_test.cc receipts_test.cc departures_test.cc borrowed_budgets_test.cc
+                               handover_test.cc shutdown_test.cc departures_test.cc borrowed_budgets_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   last_copies_test.cc pin_room_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   reachability_test.cc
@@ -57,12 +57,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests DeparturesTest.AStopLeaves*)
   list(APPEND safeguards store-with-lease)
   list(APPEND tests Saves.AnOwnerThatAlone*)
-  list(APPEND safeguards write-undecided keep-receipts end-receipts-at-fence end-receipts-off-record
-                         record-before-word trust-only-disks)
-  list(APPEND tests HardStops.AnUndecidedCopy* Receipts.Outlast* Receipts.EndWhenTheirHolderIsSucceeded
-                    Receipts.EndWhenTheirHolderIsOff* Receipts.KeepAnHeir* Receipts.AreNotNeeded*)
-  list(APPEND safeguards await-farewell)
-  list(APPEND tests Receipts.DoNotCount*)
+  list(APPEND safeguards write-undecided)
+  list(APPEND tests HardStops.AnUndecidedCopy*)
   list(APPEND safeguards write-in-laps)
   list(APPEND tests HardStops.WritesThatHaveFailed*)
   list(APPEND safeguards compare-holdings await-in-doubt)

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstring>
 #include <functional>
 #include <map>
 
@@ -121,23 +120,6 @@ TEST_F(CopyTableTest, TheSuccessorFindsWhatWasWrittenInTheOrderOfPlaces) {
   EXPECT_TRUE(next->found()[1].row.is_being_sent);
   EXPECT_EQ(contents_of(image())->terms, (std::vector{Term{}, Term{4}}));
   EXPECT_EQ(next->id(), 99);
-}
-
-// Earlier releases left any bytes where the receipt is, under a right checksum of the cell.
-TEST_F(CopyTableTest, OnlyASealedReceiptIsFound) {
-  Row row = row_at(0);
-  row.receipt = Incarnation{7};
-  table_.set_row(SlotId{2}, row);
-  ASSERT_EQ(contents_of(image())->rows.at(SlotId{2}), row);
-
-  constexpr size_t kContentBytes = 72;
-  const size_t place = CopyTable::bytes_for(2);
-  const MutableByteSpan content = memory_.subspan(place, kContentBytes);
-  std::ranges::fill(content.subspan(offsetof(Row, receipt), 4), std::byte{0xab});
-  std::ranges::fill(content.last(4), std::byte{0xab});
-  const uint32_t checksum = crc32c(content, ~static_cast<uint32_t>(place));
-  std::memcpy(&memory_[place + kContentBytes], &checksum, sizeof checksum);
-  EXPECT_EQ(contents_of(image())->rows.at(SlotId{2}), row_at(0));
 }
 
 TEST_F(CopyTableTest, AKillAtAnyInstructionLeavesARowMovedOrNot) {

@@ -81,16 +81,6 @@ class HardStops : public testing::Test {
     rig_.owner(host).on_link_down(LinkId{1}, rig_.now());
   }
 
-  void hear_farewell(size_t host) {
-    const protocol::FromMaster farewell = protocol::Farewell{};
-    ASSERT_TRUE(rig_.owner(host).on_master_batch(LinkId{1}, encode(farewell), rig_.now()));
-  }
-
-  void see_masters_stop(size_t host) {
-    hear_farewell(host);
-    lose_masters(host);
-  }
-
   void send_away(size_t host) {
     ASSERT_TRUE(rig_.owner(host).announce_restart(rig_.now()));
     ASSERT_TRUE(within(2s, [&] { return rig_.owner(host).may_stop_for_restart(rig_.now()); }));

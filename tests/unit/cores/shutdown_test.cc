@@ -320,26 +320,23 @@ TEST_F(HardStopsAmongThreeKeepers, NoReadBackCoversWhatRepairBringsLater) {
   EXPECT_FALSE(goes(2, 30s, /*is_overdue=*/true));
 }
 
-TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskGoesAfterTheOther) {
+// It sees the same as one that is cut off from a fleet which has lost that disk.
+TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskCountsOnNoClosedDisk) {
   rig_.drive(1).set_failing(true);
   put_more(8);
-  see_masters_stop(0);
-  see_masters_stop(1);
-  ASSERT_TRUE(goes(0));
-  EXPECT_FALSE(goes(1, 9s, /*is_overdue=*/true)) << "the masters may only be failing over";
-  EXPECT_TRUE(goes(1, 2s, /*is_overdue=*/true));
-}
-
-TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskStaysForACopyThatWasNotRead) {
-  rig_.drive(1).set_failing(true);
-  put_more(8);
-  see_masters_stop(0);
-  see_masters_stop(1);
-  rig_.owner(0).set_scrub_rate(0);
-  rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
+  lose_masters(0);
+  lose_masters(1);
   ASSERT_TRUE(goes(0));
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
-  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 1);
+  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 9);
+}
+
+TEST_F(HardStops, WithoutMastersAnOwnerWithABadDiskCountsOnNoHoldersWord) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
+  lose_masters(0);
+  lose_masters(1);
+  EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
 }
 
 TEST_F(HardStopsAmongThree, WithoutMastersNoRecordCountsThatIsOlderThanADeath) {

@@ -43,8 +43,6 @@ struct Copy {
   // Where to fetch it from, as last heard.
   protocol::Holders holders{};
   protocol::Sources sources{};
-  // A holder that has read its own copy back, and has closed its disk since. See ClosedDisks.
-  Incarnation receipt{};
   bool is_from_quorum = false;  // No leader knows of it yet, so it is in no fan-out tree.
 
   std::optional<protocol::ChainPosition> position;  // Known if it came with its put.

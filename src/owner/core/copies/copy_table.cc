@@ -30,11 +30,6 @@ uint32_t checksum_at(uint64_t place, const void* content, size_t size) {
   return crc32c({static_cast<const std::byte*>(content), size}, ~static_cast<uint32_t>(place));
 }
 
-uint32_t seal_of_receipt(const Row& row) {
-  const std::array<uint64_t, 3> words{raw(row.value.writer), row.value.sequence, raw(row.receipt)};
-  return crc32c(std::as_bytes(std::span(words)));
-}
-
 Error damaged(const std::string& part) {
   return {ErrorCode::kSystem, "its table of copies is damaged in " + part};
 }
@@ -69,26 +64,15 @@ struct CopyTable::Journal {
 struct CopyTable::Header {
   uint64_t layout;  // Comes first in every layout.
   Journal journal;
-  uint32_t has_disk_kept_up;
-  uint32_t have_masters_left;  // Zero before format 13.
+  uint64_t has_disk_kept_up;
   Cell<Shape> shape;
   std::array<Cell<ObservedCommit>, protocol::kMaxShards + 1> observed_commits;
 };
 
 struct CopyTable::Line {
-  // Before format 13, the receipt and its seal were padding, and could hold anything.
   struct Place {
-    Row checked_row() const {
-      Row checked = row;
-      if (row.receipt != Incarnation{} && receipt_seal != seal_of_receipt(row)) {
-        checked.receipt = {};
-      }
-      return checked;
-    }
-
     Row row;
     bool is_taken = false;
-    uint32_t receipt_seal = 0;
   };
 
   Cell<Place> cell;
@@ -97,7 +81,6 @@ struct CopyTable::Line {
 
 uint64_t CopyTable::bytes_for(uint32_t slots) {
   static_assert(sizeof(Line) == 96 && sizeof(ObservedCommit) == 72, "see kTableLayout");
-  static_assert(offsetof(Line::Place, is_taken) == 64, "see kTableLayout");
   static_assert(offsetof(Header, shape) == 120, "see kTableLayout");
   return sizeof(Header) + uint64_t{slots} * sizeof(Line);
 }
@@ -134,16 +117,6 @@ bool CopyTable::has_disk_kept_up() const {
 void CopyTable::set_disk_has_kept_up(bool has_kept_up) {
   if (keeps()) {
     header().has_disk_kept_up = has_kept_up ? 1 : 0;
-  }
-}
-
-bool CopyTable::have_masters_left() const {
-  return keeps() && header().have_masters_left == 1;
-}
-
-void CopyTable::set_masters_have_left(bool have_left) {
-  if (keeps()) {
-    header().have_masters_left = have_left ? 1 : 0;
   }
 }
 
@@ -209,7 +182,7 @@ Result<> CopyTable::find_rows() {
       return damaged("row " + std::to_string(slot));
     }
     if (cell.content.is_taken) {
-      found_.push_back({SlotId{slot}, cell.content.checked_row(), age});
+      found_.push_back({SlotId{slot}, cell.content.row, age});
     }
   }
   std::ranges::sort(found_, {}, [](const Entry& entry) { return entry.row.offset; });
@@ -247,15 +220,14 @@ void CopyTable::set_row(SlotId slot, const std::optional<Row>& row) {
   if (!cell.content.is_taken) {
     age = {};
   }
-  if (cell.content.is_taken != row.has_value() || (row && cell.content.checked_row() != *row)) {
-    const Row next = row.value_or(Row{});
-    write(cell, {next, row.has_value(), next.receipt != Incarnation{} ? seal_of_receipt(next) : 0});
+  if (cell.content.is_taken != row.has_value() || (row && cell.content.row != *row)) {
+    write(cell, {row.value_or(Row{}), row.has_value()});
   }
 }
 
 void CopyTable::set_being_sent(SlotId slot, bool is_being_sent) {
   if (keeps()) {
-    Row row = line(raw(slot)).cell.content.checked_row();
+    Row row = line(raw(slot)).cell.content.row;
     row.is_being_sent = is_being_sent;
     set_row(slot, row);
   }

@@ -43,7 +43,6 @@ struct Row {
   uint32_t checksum = 0;  // Its first half. See WholeValueMark.
   bool is_pinned = false;
   bool is_being_sent = false;
-  Incarnation receipt{};  // See Copy::receipt.
 
   friend bool operator==(const Row&, const Row&) = default;
 };
@@ -90,8 +89,6 @@ class CopyTable {
   // table.
   bool has_disk_kept_up() const;
   void set_disk_has_kept_up(bool has_kept_up);
-  bool have_masters_left() const;  // See ClosedDisks. It too stands until a run says otherwise.
-  void set_masters_have_left(bool have_left);
 
   protocol::FleetId fleet() const { return shape_.fleet; }  // Zero until an owner has said.
   void set_fleet(protocol::FleetId fleet);

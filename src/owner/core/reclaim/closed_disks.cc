@@ -4,23 +4,6 @@
 
 namespace poolkv::owner {
 
-namespace {
-
-// A master hands over for up to two seconds, and a leader then takes a moment to miss its quorum.
-constexpr Duration kFarewellExplains = 4s;
-
-}  // namespace
-
-ClosedDisks::ClosedDisks(Context& context, Fleet& fleet, Copies& copies, const DiskTier& tier,
-                         const KeptDisk& own_disk)
-    : context_(context), fleet_(fleet), copies_(copies), tier_(tier), own_disk_(own_disk) {
-  for (const Copy& copy : copies.by_slot()) {
-    if (copy.receipt != Incarnation{}) {
-      named_by_receipts_.insert(copy.receipt);
-    }
-  }
-}
-
 void ClosedDisks::on_closing(const protocol::Closing& closing) {
   if (fleet_.find(closing.sender) == nullptr) {
     return;
@@ -34,9 +17,7 @@ void ClosedDisks::on_closing(const protocol::Closing& closing) {
   for (const WriteId value : closing.bad) {
     disk.wanted.erase(value);
   }
-  if (closing.is_closed) {
-    give_receipts(closing.sender, disk);
-  }
+  disk.is_closed |= closing.is_closed;
   if (disk.is_closed) {
     return;
   }
@@ -59,69 +40,8 @@ void ClosedDisks::on_repair(const protocol::Record& record) {
   }
 }
 
-// The holder's own word that it has closed its disk may have been lost.
 void ClosedDisks::on_fleet_update() {
-  end_receipts_of_fenced();
   std::erase_if(disks_, [&](const auto& entry) { return fleet_.is_fenced(entry.first); });
-  for (auto& [holder, disk] : disks_) {
-    if (!disk.is_closed && *fleet_.find(holder)->pool->is_all_on_disk) {
-      give_receipts(holder, disk);
-    }
-  }
-}
-
-void ClosedDisks::on_renewed() {
-  renewed_at_ = context_.now;
-  if (have_masters_left_ && context_.now > farewell_at_ + kFarewellExplains) {
-    set_masters_have_left(false);
-  }
-}
-
-void ClosedDisks::on_farewell() {
-  if (context_.format >= Format::k13 && context_.now <= renewed_at_ + kFarewellExplains) {
-    farewell_at_ = context_.now;
-    set_masters_have_left(true);
-  }
-}
-
-void ClosedDisks::set_masters_have_left(bool have_left) {
-  have_masters_left_ = have_left;
-  context_.table.set_masters_have_left(have_left);
-}
-
-// Before format 13 there are no former holders, and a release that ends no receipt may get the
-// pool.
-void ClosedDisks::give_receipts(Incarnation holder, Disk& disk) {
-  disk.is_closed = true;
-  if (context_.format < Format::k13) {
-    return;
-  }
-  named_by_receipts_.insert(holder);
-  for (const auto& [value, is_good] : disk.is_good) {
-    const Copy* copy = copies_.is_saved_in_memory(value) ? copies_.peek(value) : nullptr;
-    if (copy != nullptr && is_good && protocol::names(copy->holders, holder)) {
-      set_receipt(copy->slot, holder);
-    }
-  }
-}
-
-void ClosedDisks::end_receipts_of_fenced() {
-  const auto is_fenced = [&](Incarnation holder) { return fleet_.is_fenced(holder); };
-  if (!enforced(Safeguard::kEndReceiptsAtFence) ||
-      std::erase_if(named_by_receipts_, is_fenced) == 0) {
-    return;
-  }
-  for (const Copy& copy : copies_.by_slot()) {
-    if (copy.receipt != Incarnation{} && is_fenced(copy.receipt)) {
-      set_receipt(copy.slot, {});
-    }
-  }
-}
-
-void ClosedDisks::set_receipt(SlotId slot, Incarnation holder) {
-  const Hold copy = copies_.at(slot);
-  copy->receipt = holder;
-  copies_.refresh(*copy);
 }
 
 void ClosedDisks::find_wanted(Incarnation holder, Disk& disk) const {

@@ -27,14 +27,12 @@ class GracefulStop {
     kInTime,   // It goes only once the moves are done.
     kOverdue,  // Another holder's word will do for a value that has not moved.
     // Nothing can move. So a closed disk will do too, though its machine may have gone for good.
-    // Without a lease, so will the word of a holder with a sound disk, on the record as last heard.
     kLastResort,
   };
 
-  GracefulStop(const Context& context, const MasterLinks& links, Fleet& fleet, Copies& copies,
-               Verifier& verifier, const ClosedDisks& closed_disks)
+  GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier,
+               const ClosedDisks& closed_disks)
       : context_(context),
-        links_(links),
         fleet_(fleet),
         copies_(copies),
         verifier_(verifier),
@@ -73,7 +71,6 @@ class GracefulStop {
     std::deque<WriteId> to_verify;
     absl::flat_hash_set<WriteId> being_verified;
     uint64_t withdrawals = 0;
-    bool has_sound_disk = false;
     bool is_named = false;  // By some copy, in this lap over the places.
   };
   struct Saved {
@@ -96,10 +93,8 @@ class GracefulStop {
   bool may_yet_move(size_t place) const;
   bool may_be_last(size_t place, Urgency urgency) const;
   bool has_word_of(Incarnation holder, WriteId value) const;
-  bool has_last_resort(size_t place) const;
 
   const Context& context_;
-  const MasterLinks& links_;
   Fleet& fleet_;
   Copies& copies_;
   Verifier& verifier_;
