@@ -30,5 +30,5 @@ The table has always named its fleet. Its last words now have a hash of the owne
 ## What it costs
 
 - The fleet is known only once the masters answer, so the new pool is made first, and given up at the refusal. A host without memory for both gives that as the reason.
-- The owner must see its keeper's process, and be of its user. The package's does. The chart fixes both paths. In other containers that share a folder but no processes, the link and the search caught a new name in that folder, and this rule does not.
+- The owner must see its keeper's process, and be of its user. The package's does. The chart fixes both paths. In other containers that share a folder but no processes, the link and the search caught a new name in that folder, and this rule does not. [The trace](bugs/1040-a-hidden-keeper.md) does.
 - A keeper that `--fresh` has left behind still holds its pool. Until it is stopped, it keeps out any later run that has no pool.

@@ -37,6 +37,7 @@ struct WorkerNote {
 constexpr uint64_t kUnknownMasters = UINT64_MAX;
 
 constexpr ParcelId kPoolParcel{1};
+constexpr ParcelId kTraceParcel{2};
 constexpr uint64_t kFirstSegmentParcel = uint64_t{1} << 32;
 constexpr uint64_t kFirstWorkerParcel = uint64_t{2} << 32;
 
@@ -103,12 +104,13 @@ Result<bool> keeps_pool_of(const std::string& keeper, const std::string& name) {
 
 }  // namespace
 
-KeptPool::KeptPool(keeper::Deposit deposit, const Options& options)
+KeptPool::KeptPool(keeper::Deposit deposit, const Options& options, PoolTrace trace)
     : deposit_(std::move(deposit)),
+      trace_(std::move(trace)),
       name_(options.daemon.name),
       masters_(crc32c(encode(options.daemon.masters))) {}
 
-Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
+Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, PoolTrace trace) {
   if (Result<> checked = pool::check_pool_size(options.pool_bytes); !checked) {
     return checked.error();
   }
@@ -116,7 +118,7 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options) {
   if (!deposit) {
     return deposit.error();
   }
-  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options));
+  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options, std::move(trace)));
   const bool is_offered = !kept->deposit_.parcels().empty();
   if (!options.fresh) {
     if (const Result<> suits = kept->open_table_file(options.pool_bytes); !suits) {
@@ -256,7 +258,7 @@ Result<> KeptPool::take_over_workers() {
 }
 
 Result<> KeptPool::create(const Options& options) {
-  deposit_.clear();  // First, since there may not be memory for both.
+  give_up();  // First, since there may not be memory for both.
   segments_ = {};
   file_.reset();
   Result<TableFile> file = TableFile::create(options.pool_bytes);
@@ -347,7 +349,27 @@ Result<> KeptPool::check_for_left_pool(protocol::FleetId fleet) {
       return is_own.error();
     }
   }
+  erase_trace();  // A run may have ended with this pool before its table named the fleet.
+  if (trace_.shows_left_pool(fleet)) {
+    return refusal("is with a keeper that this run cannot see", "the former --socket and --keeper");
+  }
   return {};
+}
+
+void KeptPool::leave_trace(protocol::FleetId joined) {
+  deposit_.put(kTraceParcel, {.files = trace_.leave(joined)});
+}
+
+void KeptPool::erase_trace() {
+  if (const auto parcel = deposit_.parcels().find(kTraceParcel);
+      parcel != deposit_.parcels().end()) {
+    PoolTrace::erase(parcel->second.files);
+  }
+}
+
+void KeptPool::give_up() {
+  erase_trace();
+  deposit_.clear();
 }
 
 bool KeptPool::has_other_masters() const {

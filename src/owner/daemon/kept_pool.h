@@ -3,6 +3,7 @@
 #include "keeper/deposit.h"
 #include "owner/core/environment.h"
 #include "owner/daemon/options.h"
+#include "owner/daemon/pool_trace.h"
 #include "owner/daemon/table_file.h"
 #include "owner/ipc/former_workers.h"
 
@@ -17,7 +18,7 @@ namespace poolkv::owner {
 class KeptPool {
  public:
   // The one that the keeper holds, or else a new one. An error leaves the keeper's where it is.
-  static Result<std::unique_ptr<KeptPool>> open(const Options& options);
+  static Result<std::unique_ptr<KeptPool>> open(const Options& options, PoolTrace trace);
 
   pool::Pool& pool() const { return *pool_; }
   TableFile::LastWords& last_words() const { return file_->last_words(); }
@@ -36,6 +37,7 @@ class KeptPool {
   // Call it until the owner has joined, with the fleet that it has chosen, if any. It fails if this
   // pool is new, and would replace one that a changed --socket or --keeper has left behind.
   Result<> check_for_left_pool(protocol::FleetId fleet);
+  void leave_trace(protocol::FleetId joined);
   void note_joined() { last_words().joined_through = masters_; }
   // Whether --masters may have changed since a run last joined the fleet. If so, another fleet that
   // answers there need not have taken the place of the pool's.
@@ -45,10 +47,10 @@ class KeptPool {
   // serving leases.
   void void_index();
   // No successor will get it, and its memory goes with this process and its workers.
-  void give_up() { deposit_.clear(); }
+  void give_up();
 
  private:
-  KeptPool(keeper::Deposit deposit, const Options& options);
+  KeptPool(keeper::Deposit deposit, const Options& options, PoolTrace trace);
 
   Result<> open_table_file(uint64_t pool_bytes);  // If the keeper has one.
   Result<> check_for_damage();
@@ -57,8 +59,10 @@ class KeptPool {
   Result<> take_over_workers();
   Result<> create(const Options& options);
   Result<> deposit_pool();
+  void erase_trace();
 
   keeper::Deposit deposit_;
+  PoolTrace trace_;
   const std::string name_;
   const uint64_t masters_;  // A hash of --masters.
   std::optional<TableFile> file_;

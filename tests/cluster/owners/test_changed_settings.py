@@ -1,11 +1,13 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
+import shutil
 from collections.abc import Callable
 from functools import partial
 
 import pytest
 
-from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
+from network import needs_root
 from reboots import Start, contents
 from released import RELEASED_BIN, use_programs
 
@@ -127,6 +129,54 @@ def test_the_keeper_that_a_refusal_names_has_the_pool(fleet: Cluster) -> None:
         owner.restart([*elsewhere(fleet, owner), "--keeper", keeper.socket])
     fleet.owners[0].socket = str(fleet.dir / "other" / fleet.owners[0].name)
     assert contents(fleet.owners[0], PINS) == PINS
+
+
+@pytest.fixture
+def container() -> list[str]:
+    """Runs a command that sees no other process."""
+    command = ["/usr/bin/unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    if run(*command, "true").returncode != 0:
+        needs_root("to hide a keeper from its owner")
+    return command
+
+
+@pytest.mark.parametrize("same", ["--socket", "--state-dir", "--credentials"])
+def test_a_hidden_keeper_is_noticed_through_any_one_folder(
+    fleet: Cluster, container: list[str], same: str
+) -> None:
+    """Bug 1040."""
+
+    def moved(owner: Node) -> list[str]:
+        folder = fleet.dir / f"new-{owner.name}"
+        credentials = owner.argv[owner.argv.index("--credentials") + 1]
+        shutil.copytree(credentials, folder)
+        argv = list(owner.argv)
+        for flag, path in ("--socket", "socket"), ("--state-dir", "."), ("--credentials", "."):
+            if flag != same:
+                argv[argv.index(flag) + 1] = str(folder / path)
+        if same == "--socket":
+            argv[argv.index(same) + 1] += "2"
+        return [*container, *argv]
+
+    for owner in fleet.owners:
+        owner.argv += ["--state-dir", str(fleet.dir / "state")]
+    restart_together(fleet, lambda owner: owner.argv)
+    fleet.tool("wait")
+    restart_together(fleet, moved)
+    check_refusals(fleet, "is with a keeper that this run cannot see")
+
+
+def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
+    fleet: Cluster, container: list[str]
+) -> None:
+    """Nor does a neighbour's pool, whose trace is on the same folders."""
+    owner, neighbour = fleet.owners[:2]
+    neighbour.crash()
+    owner.crash()
+    fleet.keepers[0].kill()
+    owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+    wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
+    owner.kill()
 
 
 def test_a_paused_keeper_is_found_too(fleet: Cluster) -> None:
