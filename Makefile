@@ -39,8 +39,9 @@ TOOLS := build/tools
 DIST := build/dist
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml)
 WHEEL := build/wheel/built
-WHEEL_SOURCES := pyproject.toml $(shell find cmake include python src/base src/client src/pool \
-                                             src/protocol src/transfer -type f -not -name '*.pyc')
+WHEEL_SOURCES := pyproject.toml scripts/requirements-aegis.txt \
+                 $(shell find cmake include python src/base src/client src/pool \
+                              src/protocol src/transfer -type f -not -name '*.pyc')
 
 # Most tests' clusters use a quarter of a core. A file of tests with vLLM's servers uses two.
 CLUSTER_JOBS ?= $(shell echo $$(( $(JOBS) > 12 ? 30 : $(JOBS) * 5 / 2 )))

@@ -1,4 +1,5 @@
-# Every dependency comes from the system's packages.
+# Every dependency but libaegis comes from the system's packages.
+include(cmake/aegis.cmake)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(Boost 1.81 REQUIRED)

@@ -29,6 +29,8 @@ if(POOLKV_WHEEL_PROGRAMS)
             COMPONENT python)
   endforeach()
 endif()
+install(FILES ${aegis_license} DESTINATION ${SKBUILD_METADATA_DIR}/licenses/bundled RENAME libaegis
+        COMPONENT python)
 if(POOLKV_WHEEL_LICENSES)
   install(DIRECTORY ${POOLKV_WHEEL_LICENSES}/ DESTINATION ${SKBUILD_METADATA_DIR}/licenses/bundled
           COMPONENT python)
