@@ -201,6 +201,7 @@ Safeguard named(std::string_view name) {
       {"scrub-disk", Safeguard::kScrubDisk},
       {"outwait-silent-disks", Safeguard::kOutwaitSilentDisks},
       {"end-only-mismatches", Safeguard::kEndOnlyMismatches},
+      {"renew-tls-keys", Safeguard::kRenewTlsKeys},
       {"mend-unreadable", Safeguard::kMendUnreadable},
       {"give-way-to-saves", Safeguard::kGiveWayToSaves},
       {"verify-after-joining", Safeguard::kVerifyAfterJoining},

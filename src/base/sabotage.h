@@ -40,6 +40,8 @@ enum class Safeguard {
   kFenceLoans,  // nor once its owner has heard of another fence.
   kLendWithinLease,  // A loan ends within the transfer's lease.
   kJudgeHints,       // A holder follows a hint only as it would allow a local hit.
+  // Links.
+  kRenewTlsKeys,  // No TLS key protects more records than its cipher allows.
   // Writes that find a value.
   kAskHolders,      // One that leaves it is acknowledged only on the word of every holder,
   kVerifyBytes,     // who has read its copy again.

@@ -17,6 +17,8 @@ void describe_credentials(const protocol::CredentialsStatus& status, Metrics& me
                 static_cast<double>(status.due_at));
   metrics.gauge("credentials_bad_files", "1 if their files have changed, and cannot be used.",
                 status.has_bad_files ? 1 : 0);
+  metrics.counter("tls_key_renewals_total", "New keys that long-lived links have taken.",
+                  net::tls_key_renewals());
 }
 
 HttpResponse metrics_page(const Vitals& vitals, const net::Credentials& credentials) {
