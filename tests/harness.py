@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import argparse
 import json
 import logging
 import os
@@ -331,6 +332,24 @@ class Events:
         return [json.loads(line) for line in self._output.read_text().split("\n")[:-1]]
 
 
+# The owners' flags for each kind of data link. The first is a fleet's default between machines.
+LINK_FLAGS = {
+    "sealed": "--encrypt-data",
+    "tls": "--encrypt-data",
+    "plain": "--encrypt-data=false",
+}
+
+
+def _with_links(flags: tuple[object, ...], links: str) -> list[str]:
+    """Flags for `poolkv up` of any release, which heeds only its last --owner-flags."""
+    if "--no-tls" in flags:
+        return list(map(str, flags))
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    parser.add_argument("--owner-flags", default="")
+    known, others = parser.parse_known_args(list(map(str, flags)))
+    return [*others, f"--owner-flags={LINK_FLAGS[links]} {known.owner_flags}"]
+
+
 class Cluster:
     def __init__(
         self,
@@ -340,12 +359,14 @@ class Cluster:
         pool_mib: int = 128,
         flags: tuple[object, ...] = (),
         programs: Path = BIN,
+        links: str = "sealed",
     ):
         # Not pytest's own folder, whose path is too long for a socket.
         self.dir = Path(tempfile.mkdtemp(prefix="poolkv-"))
         self.pool_bytes = pool_mib * MIB
         self._clients: list[poolkv.Client] = []
-        shape = ["--masters", masters, "--owners", owners, "--replicas", replicas, *flags]
+        shape = ["--masters", masters, "--owners", owners, "--replicas", replicas]
+        shape += _with_links(flags, links)
         tool = str(programs / "poolkv")
         output_of(tool, "up", "--dir", self.dir, "--detach", "--pool", f"{pool_mib}MiB", *shape)
         nodes = json.loads((self.dir / "cluster.json").read_text())

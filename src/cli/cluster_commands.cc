@@ -91,7 +91,7 @@ int up(Flags& flags, const Arguments& arguments) {
   flags.add("--accept-loss-by-a-minority", settings.accepts_loss_by_a_minority,
             "allow too few --shard-replicas to outlive any minority of the masters");
   flags.add_size("--max-value", settings.max_value_bytes, "the largest value");
-  flags.add("--no-tls", no_tls, "make no credentials");
+  flags.add("--no-tls", no_tls, "make no credentials, and encrypt nothing");
   flags.add("--no-keepers", no_keepers, "let each pool end with its owner");
   flags.add_choice("--trust-memory", trust_memory, {"auto", "yes", "no"},
                    "whether views go unverified (auto)");

@@ -13,15 +13,15 @@ SHARDS = 48
 
 
 @pytest.fixture
-def owner_flags():
-    return ()
+def links():
+    return "sealed"
 
 
 @pytest.fixture
-def halted(start_cluster, owner_flags):
+def halted(start_cluster, links):
     """A cluster that has lost some shards, with keys of the others, and one key of those."""
-    flags = ("--shard-replicas", 1, "--accept-loss-by-a-minority", *owner_flags)
-    cluster = start_cluster(owners=2, replicas=1, pool_mib=64, flags=flags)
+    flags = ("--shard-replicas", 1, "--accept-loss-by-a-minority")
+    cluster = start_cluster(owners=2, replicas=1, pool_mib=64, flags=flags, links=links)
     store = cluster.connect(0)
     victim = next(one for one in cluster.status()["masters"] if not one["leads_root"])
     next(master for master in cluster.masters if master.name == victim["name"]).kill()
@@ -58,8 +58,8 @@ def is_holding(owner, size: int):
 
 
 @pytest.mark.parametrize(
-    ("into_buffers", "owner_flags"),
-    [(False, ()), (True, ()), (True, ("--owner-flags=--encrypt-data",))],
+    ("into_buffers", "links"),
+    [(False, "sealed"), (True, "plain"), (True, "tls")],
     ids=["views", "directly", "through the pool"],
 )
 def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
@@ -85,6 +85,7 @@ def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
         wait_until(is_holding(each, 0), "the deleted blocks are freed")
 
 
+@pytest.mark.parametrize("links", ["plain"])
 def test_a_key_that_waits_holds_up_no_second_try_for_another(halted):
     """Bug 226. The holder declines the first try, since its hint is stale."""
     cluster, keys, stopped = halted

@@ -194,7 +194,7 @@ def test_a_new_founding_right_after_the_loss_leaves_no_group_stopped(hosts):
 
 
 def test_a_rolling_restart_can_turn_encryption_on(start_cluster):
-    cluster = start_cluster(owners=3)
+    cluster = start_cluster(owners=3, links="plain")
     values = {f"key {number}": payload(number, 64 * KIB) for number in range(30)}
     store = cluster.connect(0)
     for key, value in values.items():

@@ -23,9 +23,10 @@ def foreign(tmp_path):
     return tmp_path / "foreign"
 
 
-def without(argv, flag):
-    at = argv.index(flag)
-    return argv[:at] + argv[at + 2 :]
+def without_credentials(node):
+    place = node.argv.index("--credentials")
+    rest = node.argv[:place] + node.argv[place + 2 :]
+    return [word for word in rest if word != "--encrypt-data"]
 
 
 def dial(address):
@@ -89,7 +90,7 @@ def incarnations(cluster) -> list[int]:
 def test_no_node_can_join_or_take_anothers_name(cluster, foreign, tmp_path, role, has_credentials):
     before = incarnations(cluster)
     model = getattr(cluster, role + "s")[0]
-    argv = [*without(model.argv, "--credentials"), "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
+    argv = [*without_credentials(model), "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
     argv += ["--socket" if role == "owner" else "--data-dir", tmp_path / "own"]
     argv += ["--credentials", foreign / role] if has_credentials else []
     with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as intruder:
@@ -119,7 +120,7 @@ def test_a_stranger_that_trusts_us_is_refused_at_every_port(cluster, foreign):
 
 @pytest.mark.parametrize("role", ["masters", "owners"])
 def test_leaving_loopback_needs_credentials(cluster, role):
-    argv = without(getattr(cluster, role)[0].argv, "--credentials")
+    argv = without_credentials(getattr(cluster, role)[0])
     message = complaint(*argv, "--listen=0.0.0.0:0")
     assert "--credentials" in message
     assert "--insecure" in message

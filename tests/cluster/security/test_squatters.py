@@ -73,7 +73,7 @@ def test_at_a_dead_owners_port_it_sees_nothing_in_the_clear(start_cluster):
 
 
 def test_at_an_advertised_address_it_is_as_good_as_a_nat_and_sees_no_value(start_cluster, key):
-    cluster = start_cluster(masters=1, owners=2)
+    cluster = start_cluster(masters=1, owners=2, links="plain")
     hidden, outside = cluster.owners[0], f"127.0.0.1:{free_port()}"
     value = payload(key, 64 * KIB)
     with squatting(outside, to=hidden.address) as streams:

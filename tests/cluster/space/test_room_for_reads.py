@@ -202,8 +202,8 @@ def test_copies_beside_full_views_bring_other_hosts_values(start_cluster, call):
 @pytest.mark.usefixtures("one_leader")
 def test_nor_does_it_hold_more_than_its_budget_in_a_failover(start_cluster: Start) -> None:
     """A value that followers have found is in no index, until the next leader grants it."""
-    flags = ("--shards", 2, "--owner-flags=--encrypt-data")  # So that no read is direct.
-    cluster = start_cluster(owners=2, replicas=1, pool_mib=96, flags=flags)
+    links = "tls"  # So that no read is direct.
+    cluster = start_cluster(owners=2, replicas=1, pool_mib=96, flags=("--shards", 2), links=links)
     here, there = cluster.connect_to_all()
     for number in range(32):
         put_eventually(here, f"viewed {number}", b"x" * MIB, pin=True)

@@ -42,7 +42,7 @@ def main_job(fleet: Cluster, workload: str, seconds: int) -> Iterator[None]:
 
 @pytest.mark.parametrize("workload", WORKLOADS)
 def test_every_byte_is_right_and_no_pin_is_lost(start_cluster: Start, workload: str) -> None:
-    flags = ("--shards", 4, "--disk", "96MiB", "--owner-flags=--encrypt-data")
+    flags = ("--shards", 4, "--disk", "96MiB")
     fleet = start_cluster(owners=3, pool_mib=64, flags=flags, programs=RELEASED_BIN)
     with fleet.owners[0].connect() as store:
         for key, value in PINS.items():

@@ -3,13 +3,21 @@
 import re
 import signal
 import zlib
+from collections.abc import Iterator
+from contextlib import closing
 
 import pytest
 
 from direct_reads import RemoteReader
-from harness import KIB, MIB, PATIENCE, metric, spoil, wait_until, worker
+from harness import KIB, MIB, PATIENCE, Cluster, metric, spoil, wait_until, worker
 
 BLOCKS = [64 * KIB] * 4
+
+
+@pytest.fixture(scope="module", params=["plain"])
+def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    with closing(Cluster(links=request.param)) as shared:
+        yield shared
 
 
 @pytest.fixture
