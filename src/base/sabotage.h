@@ -240,6 +240,25 @@ enum class Safeguard {
   kDecideBeforeRising,  // No master raises its format before the root has committed that all will.
   kCompareOldCopies,    // A value gets its second CRC only if its holders agree on that,
   kWithholdOldValues,   // and is not served before.
+  // Mirrors.
+  kMirrorNeedsLease,         // A mirror answers only under a serving lease,
+  kMirrorNeedsWholeTable,    // and from a whole table.
+  kMirrorTellsEarlierLease,  // Its renewals say while that lease is an earlier leader's.
+  kMirrorChecksGeneration,   // It gives no cleared record,
+  kMirrorKnowsFences,        // and no answer unless it knows every fence.
+  kAskMirrorsUnderLease,     // A reader asks only under a lease of its own.
+  kMissNeedsWholeLineup,     // It takes a miss only from all mirrors of its lineup,
+  kMissNeedsOneLineup,       // and only if they name that lineup.
+  kListOnlySettled,          // A leader lists no record whose key is unsettled,
+  kWithholdUnsettled,        // and has the mirrors abstain on it.
+  kAwaitMirrors,             // An ended value's key is unsettled while any mirror may give it,
+  kAwaitDismissedMirror,     // even one that has been dismissed.
+  kAwaitFirstMirror,         // A put is answered only once its lineup cannot miss it,
+  kAwaitInheritedMirrors,    // under an earlier leader's lease either,
+  kRetireFormerLineup,       // nor the lineup before that.
+  kSaveOnlyCovered,          // A save counts on another's value only then.
+  kResumeFromSettled,        // A mirror resumes from before every unsettled key,
+  kResumeOnlySameLog,        // and only in the history that it has followed.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

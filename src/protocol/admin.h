@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/fleet.h"
+#include "protocol/mirror_feed.h"
 #include "protocol/recovery.h"
 #include "protocol/upgrade.h"
 #include "protocol/value.h"
@@ -87,6 +88,7 @@ struct ShardStatus {
   HintSince<Format::k11, uint64_t> in_one_zone;  // Values with several copies, all in one zone.
   HintSince<Format::k11, LogIndex> clears_hold_through;  // See Renewed.
   HintSince<Format::k13, uint64_t> lacking_second_crc;   // Values from before format 12.
+  HintSince<Format::k13, std::vector<MirrorStatus>> mirrors;
 };
 
 struct OwnerStatus {

@@ -61,6 +61,9 @@ class MasterLinks {
   // The group has had a leader in that term, so this owner will heed none in a lower one.
   void witness(GroupId id, Term term);
   void on_lapsed(GroupId shard);
+  void on_lineup(GroupId shard, const protocol::Lineup& lineup) {
+    groups_[raw(shard)].lineup = lineup;
+  }
   // After a handover, workers go on under the last leader's lease while the saved copies get grants
   // from the new one, which settles nothing meanwhile. Call this once they have them.
   void leave_earlier_lease(GroupId shard);
@@ -73,6 +76,8 @@ class MasterLinks {
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   LogIndex roster(GroupId shard) const { return group(shard).roster; }  // As of its lease.
   LogIndex clears_hold_through(GroupId shard) const { return group(shard).clears_hold_through; }
+  // The latest that a leader has told, in any epoch.
+  const protocol::Lineup& lineup(GroupId shard) const { return group(shard).lineup; }
   Percent admitted_saves(GroupId shard) const { return group(shard).admitted_saves; }
   // In this epoch, and as workers see it.
   bool has_lease(GroupId shard, Time now) const {
@@ -136,6 +141,7 @@ class MasterLinks {
     std::optional<Time> earlier_deadline;  // While workers are still shown the last epoch's lease.
     LogIndex roster{};
     LogIndex clears_hold_through{};
+    protocol::Lineup lineup;
     Time cut_off_at;
     Percent admitted_saves = kAll;
     uint64_t revocations = 0;  // In this epoch.
