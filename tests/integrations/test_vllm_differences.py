@@ -161,6 +161,30 @@ def test_two_logs_show_each_difference_that_matters(log_of, monkeypatch):
     assert found["values.tokens"] == f"{CHUNK} | {2 * CHUNK}"
 
 
+def test_builds_share_once_they_are_declared_equal(start, log_of, monkeypatch):
+    def upgrade(package: str) -> None:
+        digests = _code._digest_packages
+        monkeypatch.setattr(_code, "_digest_packages", lambda *of: digests(*of) | {package: "new"})
+
+    start(0).run(TOKENS)
+    old = log_of()
+    upgrade("torch")
+    monkeypatch.setattr("vllm.__version__", "9.9+patched")
+    assert "EQUAL_BUILDS" not in compare(old, log_of(dtype="float16")).stdout
+    name, _, pairs = compare(old, log_of()).stdout.splitlines()[-1].partition("=")
+    monkeypatch.setenv(name, pairs)
+    assert start(3).run(TOKENS) == ALL
+    upgrade("numpy")
+    assert start(3).run(TOKENS) == 0
+
+
+@pytest.mark.parametrize("pairs", ["yes", "a=b=c", "a=b,a=c"])
+def test_a_malformed_declaration_stops_the_start(start, monkeypatch, pairs):
+    monkeypatch.setenv("POOLKV_EQUAL_BUILDS", pairs)
+    with pytest.raises(ValueError, match="POOLKV_EQUAL_BUILDS must list NEW=OLD"):
+        start(0)
+
+
 def test_a_seed_that_a_router_may_count_on_shows_in_the_log(log_of, monkeypatch):
     first = log_of(kv_events_config=KVEventsConfig())
     monkeypatch.setenv("PYTHONHASHSEED", "1")

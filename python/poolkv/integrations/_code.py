@@ -10,7 +10,7 @@ import re
 import secrets
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
@@ -21,9 +21,10 @@ from itertools import filterfalse
 from pathlib import Path
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._equal_builds import as_declared
 
 # Some kernels are compiled from these as the engine runs.
-_SUFFIXES = frozenset({".py", ".so", ".cc", ".cpp", ".cu", ".cuh", ".h", ".hpp"})
+_SUFFIXES = (".py", ".so", ".cc", ".cpp", ".cu", ".cuh", ".h", ".hpp")
 _IMPORTS = (
     re.compile(rb"\n *import (\w+)"),
     re.compile(rb"from (\w+)[\w.]* import "),
@@ -42,7 +43,7 @@ _HARMLESS_LIBRARIES = (
     "transformers_modules",  # A cache of all models' remote code. `digest_files` covers this one's.
     *("__main__", "datasets", "depyf", "sympy"),  # For tools, and for shapes.
 )
-_HASHING_THREADS = 4
+_HASHING_THREADS = 8
 
 _log = logging.getLogger("poolkv")
 
@@ -69,7 +70,8 @@ def digest_code(engine: str, *plugin_groups: str) -> dict[str, str]:
     imported = {*filterfalse(_is_stray, imports_of(engine)), *of_plugins}
     libraries = {*filter(_may_compute_pages, imported - packages)}
     named_packages.update([engine, *libraries & imports_of(engine)])
-    return {name: _digest_package(name, name in libraries) for name in packages | libraries}
+    digests = _digest_packages(frozenset(packages), frozenset(libraries))
+    return {name: as_declared(digest) for name, digest in digests.items()}
 
 
 def may_be_read(variable: str, packages: Iterable[str]) -> bool:
@@ -82,27 +84,32 @@ def _is_named(variable: str, packages: frozenset[str]) -> bool:
     name = os.fsencode(variable)
     words = re.compile(re.escape(name.partition(b"_")[0]) + rb"_\w+")
     files = {file for package in packages for file in _files_of(package).values()}
+    files.update(map(str, filter(None, map(file_of, [*sys.modules]))))
     return any(
         word == name or (word.endswith(b"_") and name.startswith(word))
-        for file in sorted(files.union(filter(None, map(file_of, [*sys.modules]))), key=_size_of)
-        for word in words.findall(file.read_bytes())
+        for file in sorted(files, key=os.path.getsize)
+        for word in words.findall(_read(file))
     )
 
 
-def _size_of(file: Path) -> int:
-    return file.stat().st_size
+def _read(file: str) -> bytes:
+    with open(file, "rb", buffering=0) as opened:
+        return opened.read()
+
+
+def _sources_of(package: str) -> Iterator[bytes]:
+    return (_read(each) for each in _files_of(package).values() if each.endswith(".py"))
+
+
+def _imports_in(sources: Iterable[bytes]) -> Iterator[str]:
+    texts = (b"\n" + each for each in sources)
+    return (name.decode() for text in texts for form in _IMPORTS for name in form.findall(text))
 
 
 @cache
 def imports_of(package: str) -> frozenset[str]:
     """By its source, since servers that are equal import some modules at different times."""
-    sources = (each.read_bytes() for each in _files_of(package).values() if each.suffix == ".py")
-    return frozenset(
-        name.decode()
-        for text in sources
-        for form in _IMPORTS
-        for name in form.findall(b"\n" + text)
-    )
+    return frozenset(_imports_in(_sources_of(package)))
 
 
 def _is_stray(package: str) -> bool:
@@ -130,10 +137,12 @@ def _path_without_launcher() -> list[str]:
     return path
 
 
+@cache
 def _may_compute_pages(package: str) -> bool:
     if package in sys.stdlib_module_names or package in _HARMLESS_LIBRARIES:
         return False
-    return package in ("numba", "numpy") or "torch" in imports_of(package)
+    likely = (each for each in _sources_of(package) if b"torch" in each)
+    return package in ("numba", "numpy") or "torch" in _imports_in(likely)
 
 
 def digest_class(kind: type) -> list[str]:
@@ -154,16 +163,23 @@ def digest_module(name: str) -> str:
     """Empty if it has no file."""
     # Transformers makes these copies as the engine starts. `digest_files` watches the originals.
     is_a_copy = name.startswith("transformers_modules.")
-    return _digest_file(file, is_a_copy) if (file := file_of(name)) else ""
+    return _digest_file(str(file), is_a_copy) if (file := file_of(name)) else ""
 
 
 @cache
-def _digest_package(name: str, is_library: bool) -> str:
-    files = _files_of(name)
-    if is_library:
-        files = _without_built_files(files)
+def _digest_packages(packages: frozenset[str], libraries: frozenset[str]) -> dict[str, str]:
+    files = {name: _files_of(name) for name in packages}
+    files |= {name: _without_built_files(_files_of(name)) for name in libraries}
+    paths = [file for each in files.values() for file in each.values()]
+    # Binaries have nearly all the bytes. Over small files, threads would fight for the GIL.
     with ThreadPoolExecutor(_HASHING_THREADS) as threads:
-        return fingerprint(dict(zip(files, threads.map(_digest_file, files.values()), strict=True)))
+        begun = {each: threads.submit(_digest_file, each) for each in paths if each.endswith(".so")}
+        digests = {each: _digest_file(each) for each in paths if each not in begun}
+        digests |= {each: digest.result() for each, digest in begun.items()}
+    return {
+        package: fingerprint({name: digests[file] for name, file in each.items()})
+        for package, each in files.items()
+    }
 
 
 @cache
@@ -178,12 +194,12 @@ def _installed_packages() -> frozenset[str]:
     )
 
 
-def _without_built_files(files: dict[str, Path]) -> dict[str, Path]:
+def _without_built_files(files: dict[str, str]) -> dict[str, str]:
     """Some libraries build kernels into their own folders, as each is first needed.
 
     No distribution lists an editable library's source, so all of such a folder counts.
     """
-    roots = {name: str(file).removesuffix(name) for name, file in files.items()}
+    roots = {name: file.removesuffix(name) for name, file in files.items()}
     listed = {name for name, root in roots.items() if name in _installed_in(root)}
     installs = {roots[name] for name in listed}
     return {name: files[name] for name in files if name in listed or roots[name] not in installs}
@@ -196,7 +212,7 @@ def _installed_in(folder: str) -> frozenset[str]:
 
 
 @cache
-def _files_of(package: str) -> dict[str, Path]:
+def _files_of(package: str) -> dict[str, str]:
     """Without importing it. Each name is from the folder in which it is installed."""
     try:
         spec = find_spec(package)
@@ -206,22 +222,27 @@ def _files_of(package: str) -> dict[str, Path]:
         return {}
     origins = [Path(spec.origin)] if spec.origin and Path(spec.origin).is_file() else []
     if spec.submodule_search_locations is None:
-        return {file.name: file for file in origins}
+        return {file.name: str(file) for file in origins}
     # An editable install's finder need not name the folder of the source.
     folders = [*map(Path, spec.submodule_search_locations)]
     folders += [each.parent for each in origins if each.stem == "__init__"]
     return {
-        str(file.relative_to(folder.parent)): file
+        folder.name + file.removeprefix(str(folder)): file
         for folder in dict.fromkeys(folders)
-        for file in folder.rglob("*")
-        if file.suffix in _SUFFIXES and file.is_file()
+        for file in _files_under(folder)
     }
 
 
-def _digest_file(file: Path, may_be_new: bool = False) -> str:
-    with file.open("rb") as opened:
+def _files_under(folder: Path) -> Iterator[str]:
+    """As strings, since `Path` would take longer than the hashing."""
+    files = (f"{at}/{name}" for at, _, names in os.walk(folder) for name in names)
+    return (each for each in files if each.endswith(_SUFFIXES) and os.path.isfile(each))
+
+
+def _digest_file(file: str, may_be_new: bool = False) -> str:
+    with open(file, "rb", buffering=0) as opened:
         digest = hashlib.file_digest(opened, "sha256").hexdigest()
-    if may_be_new or file.stat().st_ctime <= _STARTED:
+    if may_be_new or os.stat(file).st_ctime <= _STARTED:
         return digest
     _log.warning("%s has changed since the start, so this server shares with no other", file)
     return secrets.token_hex()  # What was imported may have been either.

@@ -5,10 +5,15 @@ from __future__ import annotations
 import argparse
 import json
 import logging
+import re
 import sys
 from collections.abc import Iterable, Iterator
 
+from poolkv.integrations._equal_builds import VARIABLE
+
 LOG_MARK = "poolkv's keys cover "
+
+_OF_THE_BUILD = re.compile(r".*\.(code\.\w+|vllm|version|preprocessors\.0)")
 
 
 def write_facts(log: logging.Logger, **parts: object) -> None:
@@ -36,6 +41,17 @@ def differences(first: dict[str, str], second: dict[str, str]) -> list[str]:
     ]
 
 
+def declaration(first: dict[str, str], second: dict[str, str]) -> str:
+    """What would let the second share with the first. Empty if more than their builds differ."""
+    paths = [path for path in first | second if first.get(path) != second.get(path)]
+    causes = [path for path in paths if path != "name"]
+    if not all(
+        _OF_THE_BUILD.fullmatch(each) and each in first and each in second for each in causes
+    ):
+        return ""
+    return ",".join(sorted({f"{second[path]}={first[path]}" for path in causes}))
+
+
 def _leaves(path: str, value: object) -> Iterator[tuple[str, str]]:
     if value and isinstance(value, dict | list):
         for name, each in value.items() if isinstance(value, dict) else enumerate(value):
@@ -56,6 +72,9 @@ def main() -> None:
             parser.error(f"cannot use {path}: {error}")
     found = differences(*facts)
     print("\n".join(found) or "These servers give a block the same key.")
+    if pairs := declaration(*facts):
+        print("If you know that both builds compute the same bytes, start the second with")
+        print(f"{VARIABLE}={pairs}")
     sys.exit(1 if found else 0)
 
 

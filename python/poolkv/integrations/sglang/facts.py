@@ -15,6 +15,7 @@ from sglang.srt.runtime_context import get_context
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_code, may_be_read
+from poolkv.integrations._equal_builds import as_declared
 from poolkv.integrations._judged import unjudged, variables_read_in
 from poolkv.integrations._versions import KEY_EPOCH
 from poolkv.integrations.sglang import older
@@ -119,7 +120,7 @@ def server_facts() -> dict[str, object]:
     hardware = device and torch.get_device_module(device).get_device_name()
     return {
         "epoch": KEY_EPOCH,
-        "version": sglang.__version__,
+        "version": as_declared(sglang.__version__),
         "code": code,
         "arguments": in_keys,
         "variables": variables,

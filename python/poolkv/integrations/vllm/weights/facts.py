@@ -18,6 +18,7 @@ from vllm.plugins import DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_code, may_be_read
+from poolkv.integrations._equal_builds import as_declared
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._judged import unjudged, variables_read_in
 from poolkv.integrations._patches import find_patches
@@ -170,7 +171,7 @@ def server_facts(config: Any) -> dict[str, object]:
         del facts["model_config"]["trust_remote_code"]
     if "PYTHONHASHSEED" in os.environ and not keeps_hashes_to_itself(config):
         facts["PYTHONHASHSEED"] = fingerprint(os.environ["PYTHONHASHSEED"])
-    facts["vllm"] = vllm.__version__
+    facts["vllm"] = as_declared(vllm.__version__)
     facts["poolkv_key_epoch"] = KEY_EPOCH
     facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
     facts["worker"] = plain(config.parallel_config.worker_cls)
@@ -181,7 +182,10 @@ def server_facts(config: Any) -> dict[str, object]:
     facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
-        facts["preprocessors"] = [transformers.__version__, vllm.envs.VLLM_VIDEO_LOADER_BACKEND]
+        facts["preprocessors"] = [
+            as_declared(transformers.__version__),
+            vllm.envs.VLLM_VIDEO_LOADER_BACKEND,
+        ]
     if (speculation := config.speculative_config) and speculation.method not in STATELESS_DRAFTS:
         facts["draft"] = plain(speculation)
         facts["lookahead"] = config.num_prefill_lookahead_tokens
