@@ -15,7 +15,7 @@ _PAIR = re.compile(r"([\w.+!-]+)=([\w.+!-]+)")
 
 def as_declared(own: str) -> str:
     """What a key has in place of this digest of a package, or this version."""
-    pairs = {}
+    pairs: dict[str, str] = {}
     for text in os.environ.get(VARIABLE, "").replace(",", " ").split():
         if not (pair := _PAIR.fullmatch(text)) or pairs.setdefault(pair[1], pair[2]) != pair[2]:
             raise ValueError(
