@@ -335,7 +335,7 @@ class Events:
 # The owners' flags for each kind of data link. The first is a fleet's default between machines.
 LINK_FLAGS = {
     "sealed": "--encrypt-data",
-    "tls": "--encrypt-data",
+    "tls": "--encrypt-data --data-cipher=tls",
     "plain": "--encrypt-data=false",
 }
 

@@ -33,6 +33,8 @@ Safeguard named(std::string_view name) {
       {"fresh-found", Safeguard::kFreshFound},
       {"end-loans", Safeguard::kEndLoans},
       {"fence-loans", Safeguard::kFenceLoans},
+      {"check-seals", Safeguard::kCheckSeals},
+      {"key-each-loan", Safeguard::kKeyEachLoan},
       {"lend-within-lease", Safeguard::kLendWithinLease},
       {"judge-hints", Safeguard::kJudgeHints},
       {"honour-read-leases", Safeguard::kHonourReadLeases},

@@ -35,9 +35,11 @@ enum class Safeguard {
   kKeepOrderInLanes,         // No Forget passes a later grant.
   kTimePostedRevocations,    // A revocation or a fence is timed from when it was posted.
   // Direct reads.
-  kFreshFound,  // Without a grant, a read takes no record from a lookup that was sent before it.
-  kEndLoans,    // A worker believes no bytes after its loan's end,
-  kFenceLoans,  // nor once its owner has heard of another fence.
+  kFreshFound,   // Without a grant, a read takes no record from a lookup that was sent before it.
+  kEndLoans,     // A worker believes no bytes after its loan's end,
+  kFenceLoans,   // nor once its owner has heard of another fence.
+  kCheckSeals,   // Nothing of a sealed chunk is taken unless its tag is right.
+  kKeyEachLoan,  // A loan's key opens no other bytes.
   kLendWithinLease,  // A loan ends within the transfer's lease.
   kJudgeHints,       // A holder follows a hint only as it would allow a local hit.
   // Links.

@@ -75,6 +75,24 @@ Result<Certificates> parse_certificates(const std::string& path, const std::stri
                      : Result<Certificates>(std::move(all));
 }
 
+// Of the dialer's protocols, each behind its length, the one that the listener's Stream has
+// offered.
+int choose_protocol(SSL* tls, const unsigned char** chosen, unsigned char* size,
+                    const unsigned char* list, unsigned list_size, void* /*unused*/) {
+  const auto* ours = static_cast<const std::string_view*>(SSL_get_app_data(tls));
+  std::string_view rest(reinterpret_cast<const char*>(list), list_size);
+  while (ours != nullptr && !rest.empty()) {
+    const std::string_view name = rest.substr(1, static_cast<unsigned char>(rest.front()));
+    if (name == *ours) {
+      *chosen = reinterpret_cast<const unsigned char*>(name.data());
+      *size = name.size();
+      return SSL_TLSEXT_ERR_OK;
+    }
+    rest.remove_prefix(1 + name.size());
+  }
+  return SSL_TLSEXT_ERR_NOACK;
+}
+
 void restrict_to_mutual_tls13(SSL_CTX* context) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
@@ -204,6 +222,7 @@ Result<TlsContext> TlsContext::make(const KeyFiles& files, std::time_t now) {
   TlsContext context{{SSL_CTX_new(TLS_method()), SSL_CTX_free}};
   POOLKV_CHECK(context.openssl != nullptr);
   restrict_to_mutual_tls13(context.openssl.get());
+  SSL_CTX_set_alpn_select_cb(context.openssl.get(), choose_protocol, nullptr);
   Result<> done = trust_authorities(files, context);
   done = done ? show_certificates(files, context) : done;
   done = done ? take_key(files, context) : done;

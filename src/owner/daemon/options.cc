@@ -66,6 +66,8 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add("--encrypt-data", options.encrypt_data,
             "encrypt values on every link, and not only between machines; with =false, for a "
             "private network, on none");
+  flags.add_choice("--data-cipher", options.data_cipher, {"aegis", "tls"},
+                   "for encrypted values; tls is OpenSSL's AES-GCM, at half the speed");
   flags.add("--no-huge-pages", options.no_huge_pages,
             "do not put the pool in transparent huge pages");
   flags.add("--transfer-threads", options.transfer_threads, "0 chooses by the number of cores", 0,

@@ -44,10 +44,14 @@ struct Options {
   // first read of a MiB 48 µs instead of 8. Turn it on if huge pages trouble a host's kernel. See
   // journal/pool-memory.md.
   bool no_huge_pages = false;
-  // Keeps somebody on the network's path from reading or changing values. It halves the bytes that
-  // a core moves, and took a restore's p99 from 5 ms to 14. So unless it is given, only links that
-  // leave the machine are encrypted. See journal/securing-links.md.
+  // Keeps somebody on the network's path from reading or changing values. It takes a fifth or more
+  // from the bytes that a core moves. So unless it is given, only links that leave the machine are
+  // encrypted. See journal/sealing.md.
   std::optional<bool> encrypt_data;
+  // "tls" keeps values in TLS, whose AES-GCM is an approved cipher. Not the default, since it
+  // halves the bytes that a core moves, and its links cannot be lent. Choose it where a rule
+  // demands such a cipher. See journal/sealing.md.
+  std::string data_cipher = "aegis";
   std::string congestion_control = "cubic";
   unsigned transfer_threads = 0;
   Duration drain_timeout = 60s;

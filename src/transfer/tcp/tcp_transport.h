@@ -33,6 +33,8 @@ struct TcpOptions {
   // Needs credentials. By default, for links that leave the machine. One that is not direct is
   // encrypted in any case.
   std::optional<bool> encrypt;
+  // Whether an encrypted link is sealed, if its other end agrees. Otherwise it stays in TLS.
+  bool seal = true;
   // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
   Duration lease = 10s;
   // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every

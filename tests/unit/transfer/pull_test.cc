@@ -13,14 +13,15 @@ namespace {
 
 using State = TestOwner::State;
 
-enum class Security { kNone, kAuthenticated, kEncrypted };
+enum class Security { kNone, kAuthenticated, kSealed, kTls };
 
 class PullTest : public testing::TestWithParam<Security> {
  protected:
   TcpOptions options() const {
     return {.threads = 4,
             .credentials = GetParam() == Security::kNone ? nullptr : &fleet_.owner,
-            .encrypt = GetParam() == Security::kEncrypted};
+            .encrypt = GetParam() >= Security::kSealed,
+            .seal = GetParam() != Security::kTls};
   }
 
   void expect_arrival(const Pull& pull) {
@@ -242,7 +243,7 @@ TEST_P(PullTest, CarriesNotes) {
 
 INSTANTIATE_TEST_SUITE_P(, PullTest,
                          testing::Values(Security::kNone, Security::kAuthenticated,
-                                         Security::kEncrypted));
+                                         Security::kSealed, Security::kTls));
 
 }  // namespace
 }  // namespace poolkv::transfer
