@@ -3,12 +3,13 @@
 import select
 import socket
 import threading
+import zlib
 from contextlib import contextmanager, suppress
 
 import pytest
 
 import poolkv
-from harness import KIB, PATIENCE, free_port, payload, read, wait_until
+from harness import KIB, PATIENCE, free_port, read, wait_until
 
 TLS_RECORD_TYPES = range(20, 24)
 
@@ -72,17 +73,22 @@ def test_at_a_dead_owners_port_it_sees_nothing_in_the_clear(start_cluster):
     assert all(is_all_tls(bytes(stream)) for stream in streams)
 
 
-def test_at_an_advertised_address_it_is_as_good_as_a_nat_and_sees_no_value(start_cluster, key):
+@pytest.mark.parametrize("cipher", ["aegis", "tls"])
+def test_at_an_advertised_address_it_is_as_good_as_a_nat_and_sees_no_value(
+    start_cluster, key, cipher
+):
     cluster = start_cluster(masters=1, owners=2, links="plain")
     hidden, outside = cluster.owners[0], f"127.0.0.1:{free_port()}"
-    value = payload(key, 64 * KIB)
+    value = b"a secret prompt " * 4 * KIB
     with squatting(outside, to=hidden.address) as streams:
-        hidden.restart([*hidden.argv, "--advertise", outside])
+        hidden.restart([*hidden.argv, "--advertise", outside, "--data-cipher", cipher])
         wait_until(hidden.is_ready, "it has joined")
         cluster.connect(0).put(key, value, timeout=PATIENCE)
         assert read(cluster.connect(1), key) == value
-    assert sum(map(len, streams)) > len(value)
-    assert all(is_all_tls(bytes(stream)) for stream in streams)
+    seen = b"".join(streams)
+    assert len(zlib.compress(seen)) > len(value)  # So its repetitions do not show either.
+    assert b"secret" not in seen
+    assert all(is_all_tls(bytes(stream)) for stream in streams) == (cipher == "tls")
     assert "transfer_indirect_links_total 0" not in hidden.fetch("/metrics")
 
 
