@@ -25,6 +25,11 @@ REPLAYS = {
     "agents-fast": (AGENTS, f"{SMALL} --workers 24 --requests 1700 --load 60"),
     "conversations": (CONVERSATIONS, "--pool 2GiB --requests 3000 --load 70"),
     "conversations-fast": (CONVERSATIONS, f"{SMALL} --workers 24 --requests 7000 --load 250"),
+    # Requests go to random hosts, so about 2 hits in 32 are local. 600 hosts would have fewer.
+    "agents-wide": (
+        AGENTS,
+        "--owners 32 --block-size 256KiB --pool 256MiB --workers 6 --requests 1700 --load 60",
+    ),
     # At 70% of memcached's knee. The traces' blocks are then of 1 MiB.
     "chat-knee": ("", "--workload chat --pool 1GiB --workers 24 --duration 9 --load 8.3"),
     "agents-knee": (AGENTS, "--pool 2GiB --workers 24 --requests 1000 --load 17.8"),
@@ -274,7 +279,7 @@ def parse_options() -> argparse.Namespace:
     names = [*REPLAYS, *OTHERS, *FROM_PYTHON]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", metavar="CASE", help=", ".join(names))
-    parser.add_argument("--stores", default="poolkv-copies,memcached,valkey,mooncake")
+    parser.add_argument("--stores", default="poolkv-copies,poolkv-plain,memcached,memcached-tls")
     parser.add_argument("--traces", default=".", help=f"the folder of {AGENTS} and {CONVERSATIONS}")
     parser.add_argument("--bench", default="build/bin/poolkv-bench")
     parser.add_argument("--flags", default="", help="more of them, for cases that are no replays")

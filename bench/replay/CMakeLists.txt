@@ -13,7 +13,7 @@ add_library(poolkv_bench_replayer STATIC
   stores/memcached.cc stores/pipeline.cc stores/redis.cc stores/sharded.cc
   stores/throttle.cc stores/yuanrong.cc)
 target_include_directories(poolkv_bench_replayer PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(poolkv_bench_replayer PUBLIC poolkv_bench_common poolkv_bench_workload
+target_link_libraries(poolkv_bench_replayer PUBLIC poolkv_bench_common poolkv_bench_workload poolkv_net
                                             PRIVATE poolkv_local poolkv_transfer ${CMAKE_DL_LIBS})
 
 poolkv_bench_command(replay SOURCES flood_command.cc replay_command.cc storm_command.cc sweep_command.cc

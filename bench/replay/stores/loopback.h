@@ -1,9 +1,9 @@
-// Plain TCP to the servers that the benchmark starts.
+// TCP to the servers that the benchmark starts.
 #pragma once
 
 #include <optional>
 
-#include "base/system.h"
+#include "net/tls/stream.h"
 
 namespace poolkv::bench {
 
@@ -15,6 +15,12 @@ void send_as_owners_do(int socket);
 
 // A blocking socket.
 Result<Fd> connect_to(uint16_t port);
+
+// A server that speaks TLS does so at this address, and stays plain at 127.0.0.1.
+inline constexpr const char* kTlsHost = "127.0.0.2";
+
+// With the cipher and the reading ahead of an owner's TLS links. It does not block.
+Result<net::Stream> connect_by_tls(uint16_t port, const net::Credentials& credentials);
 
 // Sends `request`, reads until the server closes, and gives the number that follows `label`.
 std::optional<double> ask_number(uint16_t port, std::string_view request, std::string_view label);

@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
-#include "base/system.h"
+#include "net/tls/stream.h"
 
 namespace poolkv::bench {
 
@@ -46,7 +46,7 @@ struct Call {
 // Sends every call and reads every reply, with all servers in parallel. The last goes first, so
 // that an LRU evicts a chain from its end and leaves a prefix. After false, the sockets are out of
 // step and must be closed.
-bool run_pipelined(Dialect dialect, std::span<const Fd> servers, std::span<Call> calls,
+bool run_pipelined(Dialect dialect, std::span<net::Stream> servers, std::span<Call> calls,
                    Time deadline);
 
 }  // namespace poolkv::bench

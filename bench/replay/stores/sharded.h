@@ -24,6 +24,8 @@ class ShardedPeer : public Peer {
   uint64_t server_bytes() const { return options_.pool_bytes / options_.replicas; }
   const std::vector<uint16_t>& ports() const { return ports_; }
 
+  net::Credentials credentials_;  // With these, workers speak TLS.
+
  private:
   Dialect dialect_;
   std::vector<uint16_t> ports_;

@@ -79,12 +79,13 @@ def installed(store, path):
 MEMCACHED = installed("memcached", "bin/memcached")
 SHARDED = [
     MEMCACHED,
+    installed("memcached-tls", "bin/memcached"),
     installed("redis", "bin/redis-server"),
     installed("valkey", "bin/valkey-server"),
 ]
 
 
-@pytest.mark.parametrize("store", ["poolkv-copies", *SHARDED])
+@pytest.mark.parametrize("store", ["poolkv-copies", "poolkv-plain", *SHARDED])
 def test_other_stores_are_verified_in_the_same_way(tmp_path, store):
     trace = write_trace(tmp_path / "trace.jsonl", 2)
     report = replay(tmp_path, "--trace", trace, "--store", store)
@@ -125,7 +126,7 @@ def test_hits_are_local_on_the_hosts_that_hold_the_copies(tmp_path: Path, store:
 
 
 # Not memcached, which notes a use in the background, some time later.
-@pytest.mark.parametrize("store", SHARDED[1:])
+@pytest.mark.parametrize("store", SHARDED[2:])
 def test_a_full_peer_keeps_what_was_read_a_moment_ago(tmp_path: Path, store: str) -> None:
     def line(t_us: int, op: str, name: str, blocks: int) -> str:
         keys = [f"{name}{index}" for index in range(blocks)]
