@@ -1,8 +1,9 @@
 /* A clear of a namespace, as one key of it in one shard sees it.
  *
  * The key's versions are numbered as they are committed, and a clear is a version with no value.
- * One owner has a copy of the first, which its workers hit. Other hosts read through the leader's
- * writer, a link thread or a voter. No read may go behind a version that was told before it began.
+ * One owner has a copy of the first, which its workers hit. It is the shard's mirror too. Other
+ * hosts ask it, or the leader's writer, a link thread or a voter. No read may go behind a version
+ * that was told before it began.
  *
  *   BREAK=1  a clear is settled only once the owner has confirmed it, or its lease has run out
  *   BREAK=2  until then the leader tells nothing of a cleared record,
@@ -20,6 +21,8 @@
  *   BREAK=14 a worker reads the suspension after the lease
  *   BREAK=15 an heir's claim to a cleared record is refused
  *   BREAK=16 a hit is judged by its entry's id, since a removed name can come back under another
+ *   BREAK=17 a mirror checks the generation in each answer, since its table is swept only later
+ *   BREAK=18 a clear waits for a mirror that goes on under the last leader's lease
  */
 #ifndef BREAK
 #define BREAK 0
@@ -29,7 +32,7 @@
 #define FIRST 1
 #define LAST_EPOCH 3
 
-mtype = { LIVE, CLEARED, NONE, Cleared, Revoke, Holdings, Renewed, Saved };
+mtype = { LIVE, CLEARED, NONE, Cleared, Revoke, Holdings, Renewed, Saved, Whole };
 
 /* The shard's replicated state. */
 mtype record = LIVE;
@@ -44,7 +47,7 @@ bool voter_lags;
 /* The leader: which revocations it awaits, and whether an earlier leader's lease may still run. */
 bool owes_clear, owes_key, in_doubt;
 bool is_open = true;
-chan to_owner = [6] of { mtype };
+chan to_owner = [7] of { mtype };
 
 /* The owner, and what it shares with its workers. */
 byte epoch = 1, grant = 1;
@@ -52,6 +55,9 @@ bool in_time = true;
 bool has_copy = true, knows_clear, suspended;
 byte entry = 1; /* the epoch of the published entry, or zero */
 bool has_heir;
+bool is_listed = true; /* its table has the first value, */
+bool is_whole = true;  /* and is whole in this epoch, */
+bool is_earlier;       /* or under the last leader's lease */
 
 /* The root. If the clear is a removal, the name may come back under the other id, and the owner may
  * hear of that before the shard has. The copy stays under the first id, with the same digest. */
@@ -77,6 +83,8 @@ inline send(message) {
 
 /* What was sent in an earlier epoch is void. The renewal proves that to the leader. */
 inline begin_epoch() {
+  is_earlier = !has_heir && in_doubt && (is_earlier || (is_whole && in_time));
+  is_whole = false;
   epoch++;
   in_time = false;
   do
@@ -86,7 +94,7 @@ inline begin_epoch() {
   is_open = true;
   owes_clear = false;
   owes_key = false;
-  in_doubt = false;
+  in_doubt = is_earlier && RULE(18);
   if
   :: cleared_version > 0 && RULE(10) -> to_owner!Cleared
   :: else
@@ -129,6 +137,7 @@ end:
   /* The lease that stood when the revocations were sent runs out. A renewal may be behind them. */
   :: d_step { in_time && !to_owner??[Renewed] ->
       in_time = false;
+      is_earlier = false;
       owes_clear = false;
       owes_key = false;
       in_doubt = false;
@@ -164,7 +173,7 @@ end:
       suspended = suspended || (!knows_clear && RULE(12));
       knows_clear = true;
       owes_clear = false }
-  :: d_step { to_owner?Revoke -> has_copy = false; entry = 0; owes_key = false }
+  :: d_step { to_owner?Revoke -> has_copy = false; is_listed = false; entry = 0; owes_key = false }
   :: d_step { to_owner?Renewed -> in_time = true }
   :: d_step { to_owner?Holdings -> take_grant() }
   /* The record has told it of the current generation. */
@@ -174,11 +183,19 @@ end:
   :: d_step { suspended && !(has_copy && RULE(13)) -> suspended = false }
   /* A get that it answers itself, or a hint that it follows. */
   :: d_step { in_time && MAY_SERVE -> tell(FIRST, told) }
+  /* A question to the mirror. */
+  :: d_step { ((in_time && is_whole) || is_earlier) && is_listed && !(knows_clear && RULE(17)) ->
+      tell(FIRST, told) }
+  :: d_step { to_owner?Whole -> is_whole = true; is_earlier = false; in_doubt = !is_open }
   /* The sums have a cleared record until it is swept. */
   :: d_step { epoch < LAST_EPOCH ->
       begin_epoch();
       if
       :: record != NONE && !is_put && !has_heir -> to_owner!Holdings
+      :: else
+      fi;
+      if
+      :: !is_put && !has_heir -> to_owner!Whole /* It resumes, and the key has not changed. */
       :: else
       fi }
   /* An heir has the bytes, and has heard of nothing. */
