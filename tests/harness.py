@@ -275,8 +275,8 @@ class Node:
         return process_paused(self.pid)
 
 
-def metric(owner: Node, name: str) -> float:
-    found = re.search(rf"^poolkv_owner_{name} (\S+)", owner.fetch("/metrics"), re.MULTILINE)
+def metric(owner: Node, name: str, family: str = "owner") -> float:
+    found = re.search(rf"^poolkv_{family}_{name} (\S+)", owner.fetch("/metrics"), re.MULTILINE)
     return float(found[1])
 
 

@@ -242,6 +242,8 @@ Safeguard named(std::string_view name) {
       {"save-only-covered", Safeguard::kSaveOnlyCovered},
       {"resume-from-settled", Safeguard::kResumeFromSettled},
       {"resume-only-same-log", Safeguard::kResumeOnlySameLog},
+      {"pass-tricklers", Safeguard::kPassTricklers},
+      {"hide-cut-off-relays", Safeguard::kHideCutOffRelays},
       {"apply-first", Safeguard::kApplyFirst},
       {"quorum-majority", Safeguard::kQuorumMajority},
       {"quorum-members", Safeguard::kQuorumMembers},

@@ -169,6 +169,9 @@ enum class Safeguard {
   kGroupByKernel,       // and owners that share a kernel are on one machine.
   kCountOnlyReachable,  // Copies that hardly any owner can reach are missing,
   kSpareHalves,         // but not those that half of them can.
+  // Peers with bad links.
+  kPassTricklers,     // A put asks another owner in place of one that pulls far too slowly.
+  kHideCutOffRelays,  // No reader is sent to a relay that it cannot reach.
   // A disk that outlives its owner.
   kDoubtUnclosedDisk,     // After a roll call only an order reclaims a disk that was not closed,
   kDoubtOldDisk,          // or not by the last run.

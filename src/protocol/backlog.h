@@ -14,6 +14,12 @@ namespace poolkv::protocol {
 // A transfer's wait for its first byte counts as so many more.
 inline constexpr uint64_t kBytesOfOverhead = 256 * kKiB;
 
+// Of a link on which so many bytes have taken so long.
+constexpr Duration backlog_of(uint64_t bytes, Duration took) {
+  return std::chrono::round<Duration>(
+      took * (static_cast<double>(kMiB) / static_cast<double>(bytes + kBytesOfOverhead)));
+}
+
 // The lower median of those that are known.
 inline Duration usual_backlog(std::vector<Duration> backlogs) {
   std::erase(backlogs, Duration{});

@@ -3,8 +3,11 @@
 import itertools
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import KIB, PATIENCE, Node, wait_until
+import pytest
+
+from harness import KIB, PATIENCE, Node, metric, wait_until
 from hosts import Hosts, masters_at
 from network import throttled_toward
 
@@ -49,3 +52,29 @@ def test_the_status_names_a_slow_owner_and_reads_go_round_it(hosts: Hosts) -> No
     with throttled_toward(owners[0].address, "16mbit", end="src"):
         wait_until(is_named, "the status names it")
         wait_until(all_go_round_it, "its values are read from their other holders")
+
+
+@pytest.mark.parametrize("writers", [1, 3])
+def test_a_slow_link_fails_no_save_of_other_hosts(hosts: Hosts, writers: int) -> None:
+    """Bug 920. The slow owner has the most room, and one save takes its link 17 s.
+
+    Its backlog stays unknown while only one host writes.
+    """
+    hosts.found(MASTERS, "--shards", 2)
+    slow = hosts.start_owner(4, MASTERS, pool_mib=512)
+    owners = [hosts.start_owner(host, MASTERS, pool_mib=256) for host in range(4)]
+    for owner in (slow, *owners):
+        hosts.await_health(MASTERS, owner.name)
+
+    def save_chains(writer: Node, label: str) -> None:
+        with writer.connect() as store:
+            for chain in range(20):
+                keys = [f"{writer.name}/{label}/{chain}/{block}" for block in range(16)]
+                assert not any(store.save(keys, [BLOCK * 4] * len(keys), timeout=8))
+
+    for owner in owners[:writers]:
+        save_chains(owner, "calm")
+    received = metric(slow, "received_bytes_total", "transfer")
+    with throttled_toward(slow.address, "8mbit"), ThreadPoolExecutor() as threads:
+        list(threads.map(save_chains, owners[:writers], itertools.repeat("slow")))
+        assert metric(slow, "received_bytes_total", "transfer") > received, "it was never asked"

@@ -10,7 +10,7 @@ from threading import Event
 import pytest
 
 import poolkv
-from harness import KIB, PATIENCE, Node, metric, payload, put_eventually, wait_until
+from harness import KIB, PATIENCE, Node, metric, payload, put_eventually, read, wait_until
 from hosts import Hosts, masters_at
 from network import between, dropping
 from reboots import contents
@@ -126,3 +126,38 @@ def test_copies_that_others_reach_still_count(hosts: Hosts, owners: list[Node], 
             assert not short_of_copies(hosts)
             time.sleep(0.2)
     hosts.await_health(MASTERS)
+
+
+def test_readers_are_not_sent_to_relays_that_are_cut_off(hosts: Hosts) -> None:
+    """Bug 921. The two that are cut off ask first, and so are the others' parents in the tree."""
+    hosts.found(MASTERS, "--shards", 2)
+    owners = [hosts.start_owner(host, MASTERS, pool_mib=32) for host in range(10)]
+    for owner in owners:
+        hosts.await_health(MASTERS, owner.name)
+    stores = {owner.name: hosts.connect(owner) for owner in owners}
+    relays, sound = owners[:2], owners[2:]
+    put_eventually(stores["o0"], "behind", b"x", pin=True)
+    put_eventually(stores["o1"], "also behind", b"x", pin=True)
+    behind = sum(
+        name in ("o0", "o1")
+        for key in ("behind", "also behind")
+        for name in stores["o2"].where(key).owners
+    )
+
+    def silent_sources() -> float:
+        return sum(metric(owner, "silent_sources_total", "transfer") for owner in sound)
+
+    with cut(relays, owners), ThreadPoolExecutor(32) as threads:
+        wait_until(lambda: short_of_copies(hosts) >= min(behind, 2), "they are cut off")
+        before, reads = silent_sources(), 0
+        for key in list(PINS)[:6]:
+            put_eventually(stores["o2"], key, PINS[key])
+            holders = stores["o2"].where(key).owners
+            for relay in relays:
+                threads.submit(stores[relay.name].get, key, timeout=5)
+            time.sleep(0.2)
+            for name in [owner.name for owner in sound if owner.name not in holders][:4]:
+                assert read(stores[name], key) == PINS[key]
+                reads += 1
+        # A sound source that waits for a core can seem silent too.
+        assert silent_sources() - before < reads / 3

@@ -114,6 +114,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests LastCopies.AreRemoved* LastCopies.KeepOut* LastDurableCopies.*)
   list(APPEND safeguards count-only-reachable spare-halves)
   list(APPEND tests Reachability.ADeadCard* Reachability.NeitherHalf*)
+  list(APPEND safeguards pass-tricklers)
+  list(APPEND tests Tricklers.*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

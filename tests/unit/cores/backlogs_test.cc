@@ -99,5 +99,21 @@ TEST_F(PeersBacklogs, AnEvenOverloadMakesNoOwnerSlow) {
   }
 }
 
+// The target pulls for ever, and has told of no backlog. Returns how many have been asked in all.
+uint64_t pulls_of_a_trickling_put(Duration writers_backlog) {
+  Rig rig(4);
+  rig.set_backlog(0, writers_backlog);
+  const uint64_t before = rig.pulls();
+  rig.hold_next_pull();
+  rig.commit(rig.reserve({1, 7}, 256 * kKiB).value());
+  rig.pass(700ms);
+  return rig.pulls() - before;
+}
+
+TEST(Tricklers, AreReplacedUnlessTheWritersOwnLinkIsFull) {
+  EXPECT_EQ(pulls_of_a_trickling_put(1ms), 2);
+  EXPECT_EQ(pulls_of_a_trickling_put(500ms), 1);
+}
+
 }  // namespace
 }  // namespace poolkv

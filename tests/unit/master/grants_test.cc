@@ -37,6 +37,14 @@ TEST(GrantsTest, NoOwnerSendsMoreThanFourCopiesAndNoWayIsLongerThanTheLogarithm)
   }
 }
 
+TEST(Grants, OnlyAReaderThatIsCutOffIsSentToAnotherLikeIt) {
+  const auto is_cut_off = [](Incarnation owner) { return raw(owner) >= 8; };
+  const protocol::Sources sources{Incarnation{8}, Incarnation{3}};
+  EXPECT_EQ(without_cut_off(sources, Incarnation{4}, is_cut_off),
+            (protocol::Sources{protocol::kVacancy, Incarnation{3}}));
+  EXPECT_EQ(without_cut_off(sources, Incarnation{9}, is_cut_off), sources);
+}
+
 TEST(Grants, ForgettingAnEarlierValueLeavesTheGrantOnItsSuccessor) {
   const protocol::Record record{.value = {.id = {Incarnation{1}, 2}}, .holders = {Incarnation{1}}};
   Grants grants;

@@ -11,6 +11,8 @@ constexpr size_t kMostWatched = 8;
 constexpr Duration kProbeInterval = 1s;
 // Notes may be lost, so it takes several unanswered probes to report a peer.
 constexpr Duration kProbeGoodFor = 3 * kProbeInterval;
+// A peer that has failed pulls for this long did not just wait for a core.
+constexpr Duration kSilenceToWatch = 400ms;
 
 }  // namespace
 
@@ -28,6 +30,11 @@ void Prober::on_unreachable(Incarnation peer) {
 }
 
 void Prober::step() {
+  for (const Incarnation peer : fleet_.live_owners()) {
+    if (fleet_.is_suspected(peer) && fleet_.known_silence(peer) >= kSilenceToWatch) {
+      on_unreachable(peer);
+    }
+  }
   const std::vector<Incarnation> next = neighbours();
   std::erase_if(watches_, [&](const auto& entry) {
     const auto& [peer, watch] = entry;
@@ -41,6 +48,9 @@ void Prober::step() {
     newest_ = std::max(newest_, fleet_.live_owners().back());
   }
   for (const auto& [peer, watch] : watches_) {
+    if (watch.is_suspect && context_.now >= watch.next_probe + kProbeInterval) {
+      fleet_.suspect(peer, kProbeInterval);  // Or a read or a put would find it out again.
+    }
     if (context_.now >= watch.next_probe) {
       probe(peer);
     }

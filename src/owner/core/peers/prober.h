@@ -17,7 +17,7 @@ class Prober {
   Prober(Context& context, Fleet& fleet) : context_(context), fleet_(fleet) {}
 
   void on_answer(Incarnation peer);
-  // A note could not be delivered, so the peer is probed too, until it answers.
+  // A note could not be delivered, so the peer is probed too, and suspected, until it answers.
   void on_unreachable(Incarnation peer);
   void step();
 

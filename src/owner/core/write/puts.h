@@ -121,6 +121,7 @@ class Puts {
   void ask(Put& put, Incarnation owner);
   void send_store(const Put& put, Incarnation target);
   void remind_later(Put& put);
+  bool is_trickling(const Put& put, Incarnation target);
   void remind(Put& put);
   void submit(Put& put);
   void send(Put& put);

@@ -135,7 +135,7 @@ uint64_t SaveCredit::limit() const {
 }
 
 uint64_t SaveCredit::taken_from_all() const {
-  uint64_t taken = to_send_.empty() ? 0 : to_send_.begin()->second;
+  uint64_t taken = bytes_to_send();
   const uint64_t half = limit() / 2;
   for (const auto& [worker, bytes] : to_fill_) {
     taken += std::min(bytes, half);

@@ -49,6 +49,7 @@ class SaveCredit {
 
   // Of a write that came now, and could pass nobody.
   Duration expected_wait() const;
+  uint64_t bytes_to_send() const { return to_send_.empty() ? 0 : to_send_.begin()->second; }
   bool has_line() const { return !line_.empty(); }
   // While nothing can be committed or evicted, writes would only take the room that reads need.
   bool is_shut() const { return links_.are_all_failing_over(); }
