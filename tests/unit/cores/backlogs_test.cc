@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "owner/core/read/loan_plan.h"
+#include "owner/core/read/source_delay.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -54,6 +55,32 @@ class PeersBacklogs : public testing::Test {
 TEST_F(PeersBacklogs, AChainAvoidsASlowHolderAndIsInNoHurryToTurnToIt) {
   EXPECT_THAT(bytes_by_holder(32, kQuick), testing::ElementsAre(std::pair(id(kQuick), 32 * kMiB)));
   EXPECT_GE(links_.at(0).others_delay, 50ms);
+}
+
+TEST_F(PeersBacklogs, AHolderThatWasWaitedForInVainGivesWayToASlowOne) {
+  const Digest key{5, 5};
+  rig_.commit(rig_.reserve(key, 128 * kKiB).value());
+  rig_.pass(100ms);
+  owner::Owner& reader = rig_.owner(kSlow);  // So it is no holder.
+  for (size_t host = 0; host < 4; ++host) {
+    const Duration backlog = host == kSelf ? 50ms : 1ms;
+    const_cast<owner::Fleet&>(reader.fleet()).hear_backlog(id(host), backlog);
+  }
+  rig_.hold_next_pull();
+  reader.on_request(
+      WorkerId{1}, protocol::Read{.deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key}},
+      rig_.now());
+  rig_.pass(1ms);
+  const transfer::Pull held = rig_.pull_log().back();
+  ASSERT_EQ(held.reader, id(kSlow));
+  ASSERT_NE(held.source.incarnation, id(kSelf));
+
+  reader.on_pulled(held.id, transfer::PullResult::kWithdrawn, rig_.now());
+  const auto delay_of = [&](Incarnation source) {
+    return owner::delay_at(reader.fleet(), source, held.value.size, held.value.size);
+  };
+  EXPECT_GT(delay_of(id(kSelf)), 10ms);
+  EXPECT_GE(delay_of(held.source.incarnation), delay_of(id(kSelf)));
 }
 
 TEST_F(PeersBacklogs, ASlowHolderServesWhatNoOtherHas) {
