@@ -39,13 +39,34 @@ bool depends_on_disk_of(const Cluster& cluster, OwnerProcess& owner,
          !machines.contains(owner.machine()) && std::ranges::all_of(takers, has_given_up_its_disk);
 }
 
+// The pin has moved from that disk to a holder that has none, and only a mended disk could take it.
+bool pin_waits_for_disk_of(const Cluster& cluster, OwnerProcess& owner,
+                           const protocol::Record& record) {
+  const Digest& key = record.value.key;
+  const master::ShardState& state = cluster.oracle.state_of(shard_of(key, cluster.settings.shards));
+  const protocol::Member* member = owner.core().fleet().find(owner.incarnation());
+  const auto is_former = [&](Incarnation run) { return state.handovers().is_former(key, run); };
+  if (!record.pinned || member == nullptr ||
+      std::ranges::none_of(member->pool->awaited, is_former)) {
+    return false;
+  }
+  std::set<std::string> with_disks;
+  for (const OwnerProcess* other : cluster.owners) {
+    if (other->incarnation() != Incarnation{} && other->uses_its_disk()) {
+      with_disks.insert(other->machine());
+    }
+  }
+  return with_disks.size() < cluster.settings.replicas;
+}
+
 }  // namespace
 
 bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner) {
   bool is_needed = false;
   if (disk_report_of(owner).lacks_kept_disk()) {
     cluster.oracle.for_each_record([&](const protocol::Record& record) {
-      is_needed = is_needed || depends_on_disk_of(cluster, owner, record);
+      is_needed = is_needed || depends_on_disk_of(cluster, owner, record) ||
+                  pin_waits_for_disk_of(cluster, owner, record);
     });
   }
   return is_needed;

@@ -5,8 +5,9 @@
 
 namespace poolkv::sim {
 
-// Whether a value that no running holder has is awaited from that disk, or one that is short could
-// go only to owners that will not use their disks until they are restarted.
+// Whether a value that no running holder has is awaited from that disk, or one that is short of
+// copies, or a pin that is short of disks, could go only to owners that will not use their disks
+// until they are restarted.
 bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner);
 // Restarts it, with --fresh only if the disk is not the one that it had.
 void mend_disk(Cluster& cluster, OwnerProcess& owner);
