@@ -88,6 +88,8 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"remote_hits", report.remote_hits},
           {"disk_hits", report.disk->hits},
           {"misses", report.misses},
+          {"reads", *report.reads},
+          {"reads_by_masters", *report.reads_by_masters},
           {"evictions", report.evictions},
           {"disk", describe(*report.disk)},
           {"credentials", describe(*report.credentials)},
@@ -142,6 +144,18 @@ Json owners_of(const FleetStatus& status) {
   return list;
 }
 
+Json mirrors_of(const FleetStatus& status) {
+  Json by_shard = Json::object();
+  for (const auto& [shard, mirrors] : status.mirrors) {
+    Json& list = by_shard[std::to_string(raw(shard))] = Json::array();
+    for (const MirrorSummary& mirror : mirrors) {
+      list.push_back(
+          {{"name", mirror.name}, {"state", mirror.state}, {"lag_us", mirror.lag / 1us}});
+    }
+  }
+  return by_shard;
+}
+
 Json roll_calls_of(const FleetStatus& status) {
   Json list = Json::array();
   for (const protocol::RollCall& call : status.roll_calls) {
@@ -193,6 +207,7 @@ std::string to_json(const FleetStatus& status) {
                      {"roll_call", roll_calls_of(status)},
                      {"latest_events", describe(status.latest_events)},
                      {"namespaces", describe(status.namespaces)},
+                     {"mirrors", mirrors_of(status)},
                      {"masters", masters_of(status)},
                      {"owners", owners_of(status)}};
   return text_of(json, 2);

@@ -38,6 +38,14 @@ struct MasterSummary {
   protocol::CredentialsStatus credentials;  // Likewise.
 };
 
+struct MirrorSummary {
+  std::string name;
+  std::string_view state;  // "serving", "resuming", "loading" or "leaving".
+  Duration lag{};
+
+  bool is_serving() const { return state == "serving"; }
+};
+
 struct FleetStatus {
   protocol::Settings settings;
   std::vector<MasterSummary> masters;
@@ -61,7 +69,8 @@ struct FleetStatus {
   uint64_t under_replicated = 0;
   uint64_t in_one_zone = 0;
   uint64_t lacking_second_crc = 0;
-  std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.
+  std::map<GroupId, std::vector<MirrorSummary>> mirrors;  // Of each shard that has a leader.
+  std::map<GroupId, uint64_t> latest_events;              // Each group's sequence number.
   // No incarnation that was fenced by this version of the root can still serve any key.
   LogIndex fences_hold_through{};
   LogIndex clears_hold_through{};  // Nor can any host serve what was cleared by this one.

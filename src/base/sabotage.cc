@@ -249,6 +249,9 @@ Safeguard named(std::string_view name) {
       {"quorum-members", Safeguard::kQuorumMembers},
       {"quorum-runs", Safeguard::kQuorumRuns},
       {"quorum-term", Safeguard::kQuorumTerm},
+      {"mirrors-miss-is-inexact", Safeguard::kMirrorsMissIsInexact},
+      {"fresh-mirror-answer", Safeguard::kFreshMirrorAnswer},
+      {"probe-quiet-masters", Safeguard::kProbeQuietMasters},
       {"fresh-quorum", Safeguard::kFreshQuorum},
   };
   POOLKV_CHECK(safeguards.contains(name));

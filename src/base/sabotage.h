@@ -254,6 +254,9 @@ enum class Safeguard {
   kAskMirrorsUnderLease,     // A reader asks only under a lease of its own.
   kMissNeedsWholeLineup,     // It takes a miss only from all mirrors of its lineup,
   kMissNeedsOneLineup,       // and only if they name that lineup.
+  kMirrorsMissIsInexact,     // Even then it is no not-found.
+  kFreshMirrorAnswer,        // A read takes only answers that were asked for after it began.
+  kProbeQuietMasters,        // A leader that stops is found out though no lookup waits for it.
   kListOnlySettled,          // A leader lists no record whose key is unsettled,
   kWithholdUnsettled,        // and has the mirrors abstain on it.
   kAwaitMirrors,             // An ended value's key is unsettled while any mirror may give it,

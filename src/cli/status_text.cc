@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/dates.h"
 #include "service/units.h"
@@ -90,6 +91,15 @@ std::string tolerance(const admin::FleetStatus& status) {
                          : ", since that takes three in each shard");
 }
 
+std::string mirrors_text(const admin::FleetStatus& status, const OwnerReport& sum) {
+  const auto is_mirrored = [](const std::vector<admin::MirrorSummary>& mirrors) {
+    return std::ranges::any_of(mirrors, &admin::MirrorSummary::is_serving);
+  };
+  return fmt::format("for {} of {} shards; share of reads that needed a master {}",
+                     std::ranges::count_if(status.mirrors | std::views::values, is_mirrored),
+                     status.settings.shards, share(*sum.reads_by_masters, *sum.reads));
+}
+
 std::string totals(const admin::FleetStatus& status) {
   uint64_t pool_bytes = 0;
   OwnerReport sum;
@@ -106,6 +116,8 @@ std::string totals(const admin::FleetStatus& status) {
           &OwnerReport::remote_hits, &OwnerReport::misses}) {
       sum.*field += report.*field;
     }
+    *sum.reads += *report.reads;
+    *sum.reads_by_masters += *report.reads_by_masters;
     for (const auto field : {&DiskReport::size_bytes, &DiskReport::saved_bytes, &DiskReport::hits,
                              &DiskReport::written_bytes, &DiskReport::skipped_bytes}) {
       disks.*field += (*report.disk).*field;
@@ -122,6 +134,7 @@ std::string totals(const admin::FleetStatus& status) {
       {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
                            hit_ratio(sum), share(sum.local_hits, hits))},
       {"puts", fmt::format("{} saved, {} refused", sum.saved_puts, sum.refused_puts)},
+      {"mirrors", mirrors_text(status, sum)},
   };
   if (disks.size_bytes > 0) {
     table.push_back({"disks", disks_text(disks, hits)});
@@ -171,6 +184,36 @@ std::string owners(const admin::FleetStatus& status) {
   return lay_out(with_column(with_column(table, "ZONE", zones), "DISK", disks));
 }
 
+// Shards with the same mirrors share a row, so a small fleet has few.
+std::string mirrors(const admin::FleetStatus& status) {
+  struct Row {
+    std::string mirrors;
+    Duration lag{};
+    std::vector<unsigned> shards;
+  };
+  std::vector<Row> rows;
+  for (const auto& [shard, mirrors] : status.mirrors) {
+    std::vector<std::string> names;
+    Duration lag{};
+    for (const admin::MirrorSummary& mirror : mirrors) {
+      names.push_back(mirror.is_serving() ? mirror.name
+                                          : fmt::format("{} ({})", mirror.name, mirror.state));
+      lag = std::max(lag, mirror.lag);
+    }
+    const std::string text = names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
+    const auto found = std::ranges::find(rows, text, &Row::mirrors);
+    Row& row = found != rows.end() ? *found : rows.emplace_back(Row{text});
+    row.lag = std::max(row.lag, lag);
+    row.shards.push_back(raw(shard));
+  }
+  Table table = {{"MIRRORS", "LAG", "SHARDS"}};
+  for (const Row& row : rows) {
+    table.push_back({row.mirrors, fmt::format("{} ms", row.lag / 1ms),
+                     fmt::to_string(fmt::join(row.shards, " "))});
+  }
+  return lay_out(table);
+}
+
 std::string quota_text(uint64_t used, uint64_t quota) {
   return quota == protocol::kNoQuota ? "-" : format_size(quota) + (used > quota ? " (over)" : "");
 }
@@ -192,8 +235,9 @@ std::string namespaces_text(const std::vector<protocol::NamespaceStatus>& namesp
 }
 
 std::string status_text(const admin::FleetStatus& status) {
-  return fmt::format("{}\n{}\n{}\n{}\n{}", verdict(status), totals(status),
-                     namespaces_text(status.namespaces), masters(status), owners(status));
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}", verdict(status), totals(status),
+                     namespaces_text(status.namespaces), masters(status), mirrors(status),
+                     owners(status));
 }
 
 }  // namespace poolkv::cli

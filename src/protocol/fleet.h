@@ -168,9 +168,9 @@ struct OwnerReport {
   HintSince<Format::k13, CredentialsStatus> credentials;
   HintSince<Format::k13, FleetId> foreign_disk;  // The other fleet whose disk it leaves unused.
   HintSince<Format::k13, uint64_t> awaited_pin_bytes;  // Beside `pinned_bytes`: see PinRoom.
-  // Workers' requests that had to look keys up, and those of them that waited for a master.
-  HintSince<Format::k13, uint64_t> lookups;
-  HintSince<Format::k13, uint64_t> lookups_by_masters;
+  // Workers' requests to match or read, and those of them that waited for a master's answer.
+  HintSince<Format::k13, uint64_t> reads;
+  HintSince<Format::k13, uint64_t> reads_by_masters;
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large

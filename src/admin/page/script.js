@@ -11,6 +11,8 @@ const COUNTERS = [
   "remote_hits",
   "disk_hits",
   "misses",
+  "reads",
+  "reads_by_masters",
   "evictions",
 ];
 
@@ -95,6 +97,12 @@ function showTiles(status, rates) {
       `${percent(rates.local_hits / hits)} of hits are local`,
     ),
     tile("Gets a second", gets, count, `${count(rates.remote_hits)} from other hosts`),
+    tile(
+      "Reads that needed a master",
+      rates.reads_by_masters / rates.reads,
+      percent,
+      `of ${count(rates.reads)} a second`,
+    ),
     tile("Puts a second", rates.puts, count, `${count(rates.refused_puts)} refused`),
     tile(
       "Evictions a second",
@@ -201,6 +209,25 @@ function showNamespaces(status) {
   showTable("namespaces", headings, rows);
 }
 
+function showMirrors(status) {
+  const name = (mirror) => mirror.name + (mirror.state === "serving" ? "" : ` (${mirror.state})`);
+  // Shards with the same mirrors share a row.
+  const rows = new Map();
+  for (const [shard, mirrors] of Object.entries(status.mirrors)) {
+    const names = mirrors.map(name).join(", ") || "none";
+    const { shards, lag } = rows.get(names) ?? { shards: [], lag: 0 };
+    rows.set(names, {
+      shards: [...shards, shard],
+      lag: Math.max(lag, ...mirrors.map((mirror) => mirror.lag_us)),
+    });
+  }
+  showTable(
+    "mirrors",
+    ["Owners", "Lag", "Shards"],
+    [...rows].map(([names, row]) => [names, `${count(row.lag / 1000)} ms`, row.shards.join(" ")]),
+  );
+}
+
 function showVerdict(text, problems, warnings = []) {
   byId("verdict").textContent = text;
   byId("verdict").className = problems.length === 0 ? "good" : "bad";
@@ -224,6 +251,7 @@ function show(status) {
   showTiles(status, ratesBetween(recent[0] ?? status, status));
   showNodes(status);
   showNamespaces(status);
+  showMirrors(status);
 }
 
 async function poll() {

@@ -76,6 +76,20 @@ void add_metrics(const MasterTraffic& traffic, service::Metrics& out) {
   }
 }
 
+void add_metrics(const MirrorReads::Counts& counts, service::Metrics& out) {
+  out.counter("owner_questions_total", "Questions sent to other owners that mirror shards.",
+              counts.questions);
+  out.counter("owner_late_questions_total", "Those that were not answered in time.",
+              counts.late_questions);
+  for (const auto& [verdict, count] :
+       {std::pair("present", counts.present), std::pair("absent", counts.absent),
+        std::pair("undecided", counts.undecided)}) {
+    out.counter("owner_mirror_verdicts_total",
+                "Keys that mirrors were to answer, by their verdict.", count,
+                {{"verdict", verdict}});
+  }
+}
+
 void add_metrics(const pool::Pool& pool, service::Metrics& out) {
   out.gauge("owner_pool_bytes", "The size of the pool.", pool.size());
   out.gauge("owner_huge_page_bytes", "How much of the pool is in huge pages.",
@@ -109,6 +123,10 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.counter("owner_gets_total", gets, report.local_hits, {{"result", "local_hit"}});
   out.counter("owner_gets_total", gets, report.remote_hits, {{"result", "remote_hit"}});
   out.counter("owner_gets_total", gets, report.misses, {{"result", "miss"}});
+  out.counter("owner_reads_total", "Requests of this host's workers to match or to read keys.",
+              *report.reads);
+  out.counter("owner_reads_by_masters_total", "Those that waited for a master's answer.",
+              *report.reads_by_masters);
   out.counter("owner_quorum_reads_total",
               "Keys that a majority of their shard answered, since its leader was late.",
               report.quorum_reads);

@@ -49,6 +49,29 @@ void HedgePolicy::on_sign_of_life(LinkId master, Time now) {
   }
 }
 
+void HedgePolicy::on_asked(LinkId master, Time answerable_from) {
+  if (Master& known = masters_[master]; !known.unheard_since && !known.silent_since) {
+    known.unheard_since = answerable_from;
+  }
+}
+
+Time HedgePolicy::take_quiet_masters(Time now, std::vector<LinkId>& due) {
+  Time next = Time::max();
+  for (auto& [link, master] : masters_) {
+    if (!master.unheard_since) {
+      continue;
+    }
+    const Duration wait = std::max(kRoundTripsAllowed * usual_round_trip(), least_delay_);
+    if (const Time end = *master.unheard_since + wait; now < end) {
+      next = std::min(next, end);
+    } else {
+      master.unheard_since.reset();
+      due.push_back(link);
+    }
+  }
+  return next;
+}
+
 Duration HedgePolicy::usual_round_trip() {
   if (usual_round_trip_) {
     return *usual_round_trip_;

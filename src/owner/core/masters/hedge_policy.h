@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -36,10 +37,19 @@ class HedgePolicy {
   void on_sign_of_life(LinkId master, Time now);
   void on_link_down(LinkId master) { masters_.erase(master); }
 
+  // Mirrors answer most lookups, so a leader may fail while none waits for it. A write's wait
+  // proves nothing, since that may be for a disk or for other owners. So a master that has been
+  // asked something, and has said nothing at all for its delay, is due for an empty lookup.
+  void on_asked(LinkId master, Time answerable_from);
+  void on_heard(LinkId master) { masters_[master].unheard_since.reset(); }
+  // Takes those that are due, and gives when the next one will be.
+  Time take_quiet_masters(Time now, std::vector<LinkId>& due);
+
  private:
   struct Master {
-    Duration round_trip{};             // Smoothed. Zero until it has answered.
-    std::optional<Time> silent_since;  // When a lookup became overdue.
+    Duration round_trip{};              // Smoothed. Zero until it has answered.
+    std::optional<Time> silent_since;   // When a lookup became overdue.
+    std::optional<Time> unheard_since;  // When it was asked something.
     Time distrusted_until;
   };
 

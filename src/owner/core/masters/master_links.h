@@ -83,6 +83,8 @@ class MasterLinks {
   bool has_lease(GroupId shard, Time now) const {
     return now < group(shard).deadline && !group(shard).earlier_deadline;
   }
+  // A fence holds only once every lease has run out, so the lease of any epoch shows this.
+  bool cannot_be_fenced(GroupId shard) const { return state_.now < group(shard).unfenced_until; }
   // When its lease or its epoch last ended, or else when the lease will.
   Time served_until(GroupId shard) const {
     return std::max(group(shard).deadline, group(shard).cut_off_at);
@@ -139,6 +141,7 @@ class MasterLinks {
     Epoch epoch{};
     Time deadline;
     std::optional<Time> earlier_deadline;  // While workers are still shown the last epoch's lease.
+    Time unfenced_until;
     LogIndex roster{};
     LogIndex clears_hold_through{};
     protocol::Lineup lineup;
@@ -158,6 +161,7 @@ class MasterLinks {
   void ask_who_leads();
   void check_in(LinkId link);
   void note_leaders();
+  void count(GroupId shard, const Request& request);
   Time next_frames();
   void start_epoch(GroupId shard, bool keeps_lease = false);
   void renew_lease(GroupId shard);
@@ -168,6 +172,8 @@ class MasterLinks {
   MasterTraffic traffic_;
   Time last_frames_;
   std::set<LinkId> links_;
+  // Their next frames call for an answer, which may be held back for so long.
+  std::map<LinkId, Duration> asking_;
   std::set<LinkId> told_observed_commits_;
   std::map<LinkId, std::vector<protocol::MasterInfo>> doubted_masters_;
   HedgePolicy hedge_policy_;

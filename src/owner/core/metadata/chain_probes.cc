@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 void ChainProbes::ask(std::span<const Digest> keys, const std::shared_ptr<Asker>& asker) {
@@ -25,18 +27,34 @@ void ChainProbes::ask(std::span<const Digest> keys, const std::shared_ptr<Asker>
     draft->keys.push_back({static_cast<uint16_t>(position), shard});
   }
   for (Draft& draft : drafts) {
-    last_id_ = successor(last_id_);
-    protocol::ProbeChain probe{last_id_, state_.self, state_.settings.shards};
-    probe.keys.reserve(draft.keys.size());
-    for (const Key& key : draft.keys) {
-      probe.keys.push_back(keys[key.position]);
-    }
-    links_.send_to(draft.link, std::move(probe));
-    const Time due = state_.now + links_.hedge_policy().delay(draft.link, state_.now);
-    keys_awaited_ += draft.keys.size();
-    agenda_.emplace(due, last_id_);
-    parts_[last_id_] = {draft.link, {last_id_, state_.now}, due, std::move(draft.keys), asker};
+    send(draft.link, std::move(draft.keys), keys, asker);
   }
+}
+
+void ChainProbes::send(LinkId link, std::vector<Key> some, std::span<const Digest> all,
+                       const std::shared_ptr<Asker>& asker) {
+  last_id_ = successor(last_id_);
+  protocol::ProbeChain probe{last_id_, state_.self, state_.settings.shards};
+  probe.keys.reserve(some.size());
+  for (const Key& key : some) {
+    probe.keys.push_back(all[key.position]);
+  }
+  links_.send_to(link, std::move(probe));
+  const Time due = state_.now + links_.hedge_policy().delay(link, state_.now);
+  keys_awaited_ += some.size();
+  agenda_.emplace(due, last_id_);
+  parts_[last_id_] = {link, {last_id_, state_.now}, due, std::move(some), asker};
+}
+
+Time ChainProbes::probe_quiet_masters() {
+  std::vector<LinkId> due;
+  const Time next = links_.hedge_policy().take_quiet_masters(state_.now, due);
+  for (const LinkId link : due) {
+    if (enforced(Safeguard::kProbeQuietMasters)) {
+      send(link, {}, {}, nullptr);
+    }
+  }
+  return next;
 }
 
 void ChainProbes::on_answer(LinkId link, const protocol::ChainProbed& probed) {

@@ -37,7 +37,8 @@ class ChainProbes {
 
   void on_answer(LinkId link, const protocol::ChainProbed& probed);
   void on_cut_off(GroupId shard);
-  // Returns when to call it again.
+  // Each returns when to call it again. The first sends empty chains: see HedgePolicy::on_asked.
+  Time probe_quiet_masters();
   Time poll();
 
  private:
@@ -54,6 +55,8 @@ class ChainProbes {
     std::shared_ptr<Asker> asker;
   };
 
+  void send(LinkId link, std::vector<Key> some, std::span<const Digest> all,
+            const std::shared_ptr<Asker>& asker);
   void stop_awaiting(Part& part);
 
   const LocalState& state_;

@@ -91,7 +91,8 @@ void Prefetches::begin(uint64_t id) {
   batch.expiry = context_.alarms.set(request.deadline, [this, id] { drop(id); });
   Run& run = run_.emplace(Run{.batch = id, .budget_bytes = budget_left()});
   if (run.budget_bytes < context_.identity.pool_bytes / kLeastBudgetWorthLookups ||
-      (request.after != Digest{} && !lookups_.granted(request.after))) {
+      (request.after != Digest{} && !lookups_.granted(request.after) &&
+       !lookups_.is_pending(request.after))) {
     return;
   }
   for (const Digest& key : request.keys) {
@@ -103,7 +104,7 @@ void Prefetches::begin(uint64_t id) {
       lookups_.ask(
           {.key = key, .wants_grant = true, .is_use = true}, request.deadline,
           [this, id, position](const Answer& answer) { on_answer(id, position, answer.copy); },
-          {.takes_unsettled = true, .asker = run.lifetime});
+          {.takes_mirror = true, .takes_unsettled = true, .asker = run.lifetime});
     }
   }
 }
@@ -111,7 +112,10 @@ void Prefetches::begin(uint64_t id) {
 void Prefetches::on_answer(uint64_t id, size_t position, Hold copy) {
   if (!copy) {
     end_prefix_at(id, position);
-  } else if (run_ && run_->batch == id && position < run_->blocks.size()) {
+    return;
+  }
+  revalidator_.audit(*copy);  // A mirror's answer has no grant.
+  if (run_ && run_->batch == id && position < run_->blocks.size()) {
     run_->blocks[position] = std::move(copy);
   }
 }
@@ -141,9 +145,9 @@ void Prefetches::admit(Run& run) {
 void Prefetches::start_next(Run& run) {
   const size_t position = run.started++;
   const protocol::Prefetch& request = batches_.at(run.batch).request;
-  // Under a grant this owner knows of every fence, and so needs no list of the sources to trust.
-  const Hold copy = lookups_.granted(request.keys[position]);
-  if (!copy || copy->slot != run.blocks[position]->slot) {
+  const Hold copy = run.blocks[position];
+  // An owner that knows of every fence needs no list of the sources to trust.
+  if (copy->ended || !(copy->whole || fleet_.knows_every_fence(copy->value.key))) {
     end_prefix_at(run.batch, position);
     return;
   }

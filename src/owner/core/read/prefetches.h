@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "owner/core/fair_line.h"
+#include "owner/core/integrity/revalidator.h"
 #include "owner/core/metadata/lookups.h"
 #include "owner/core/read/fetcher.h"
 
@@ -13,8 +14,14 @@ namespace poolkv::owner {
 // Nothing is tried twice: the restore fetches what is missing.
 class Prefetches {
  public:
-  Prefetches(Context& context, Copies& copies, Lookups& lookups, Fetcher& fetcher)
-      : context_(context), copies_(copies), lookups_(lookups), fetcher_(fetcher) {}
+  Prefetches(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups,
+             Fetcher& fetcher, Revalidator& revalidator)
+      : context_(context),
+        fleet_(fleet),
+        copies_(copies),
+        lookups_(lookups),
+        fetcher_(fetcher),
+        revalidator_(revalidator) {}
 
   void add(WorkerId worker, const protocol::Prefetch& request);
   void poll();
@@ -62,9 +69,11 @@ class Prefetches {
   void drop(uint64_t id);
 
   Context& context_;
+  const Fleet& fleet_;
   Copies& copies_;
   Lookups& lookups_;
   Fetcher& fetcher_;
+  Revalidator& revalidator_;
   std::map<uint64_t, Batch> batches_;
   FairLine<WorkerId> line_;
   std::optional<Run> run_;

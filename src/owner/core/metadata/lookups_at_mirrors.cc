@@ -1,0 +1,144 @@
+// The part of Lookups that asks mirrors: first for a chain, and second for a fetch into the pool.
+#include "base/sabotage.h"
+#include "owner/core/metadata/lookups.h"
+
+namespace poolkv::owner {
+
+// What the mirrors leave undecided goes to the leaders. The first answer for each key counts.
+class Lookups::ChainAtMirrors final : public MirrorReads::Asker,
+                                      public std::enable_shared_from_this<ChainAtMirrors> {
+ public:
+  ChainAtMirrors(Lookups& lookups, std::vector<Digest> keys, Time deadline, DoneAt done,
+                 Options options)
+      : lookups_(lookups),
+        keys_(std::move(keys)),
+        is_answered_(keys_.size()),
+        deadline_(deadline),
+        done_(std::move(done)),
+        options_(std::move(options)) {}
+
+  std::span<const Digest> keys() const { return keys_; }
+
+  void on_verdict(size_t position, const protocol::Vote& verdict) override {
+    if (is_answered_[position]) {
+      return;
+    }
+    const auto* present = std::get_if<protocol::Present>(&verdict);
+    if (present == nullptr) {
+      lookups_.misses_.add(keys_[position], lookups_.context_.now);
+      conclude(position, {.is_from_mirror = true});
+      return;
+    }
+    Hold copy = lookups_.copies_.find(present->value.id);
+    if (lookups_.lacks_own_copy(*present, copy)) {
+      lookups_.ask({.key = keys_[position], .is_use = true}, deadline_,
+                   std::bind_front(&ChainAtMirrors::conclude, shared_from_this(), position),
+                   options_);
+      return;
+    }
+    const protocol::Found found = found_of(*present);
+    conclude(position, {.found = &found, .copy = std::move(copy), .is_from_mirror = true});
+  }
+
+  void on_undecided(std::vector<uint16_t> positions) override {
+    std::vector<Digest> keys;
+    keys.reserve(positions.size());
+    for (const uint16_t position : positions) {
+      keys.push_back(keys_[position]);
+    }
+    auto done = [self = shared_from_this(), positions = std::move(positions)](
+                    size_t index, const Answer& answer) {
+      self->conclude(positions[index], answer);
+    };
+    lookups_.probe_leaders(std::move(keys), deadline_, std::move(done), options_);
+  }
+
+ private:
+  void conclude(size_t position, const Answer& answer) {
+    if (!is_answered_[position]) {
+      is_answered_[position] = true;
+      done_(position, answer);
+    }
+  }
+
+  Lookups& lookups_;
+  const std::vector<Digest> keys_;
+  std::vector<bool> is_answered_;
+  const Time deadline_;
+  const DoneAt done_;
+  const Options options_;
+};
+
+// Pending keys whose leaders are late. The lookups in flight stay so, and bring the grants later.
+class Lookups::HedgeAtMirrors final : public MirrorReads::Asker {
+ public:
+  HedgeAtMirrors(Lookups& lookups, std::vector<Digest> keys)
+      : lookups_(lookups), keys_(std::move(keys)), last_waiter_(lookups.waiters_so_far_) {}
+
+  std::span<const Digest> keys() const { return keys_; }
+
+  void on_verdict(size_t position, const protocol::Vote& verdict) override {
+    const bool is_miss = std::holds_alternative<protocol::Absent>(verdict);
+    const Waiters served = lookups_.take(keys_[position], [&](const Waiter& waiter) {
+      return waiter.options.takes_mirror &&
+             (waiter.number <= last_waiter_ || !enforced(Safeguard::kFreshMirrorAnswer)) &&
+             (!is_miss || waiter.options.takes_unsettled ||
+              !enforced(Safeguard::kMirrorsMissIsInexact));
+    });
+    if (is_miss && !served.empty()) {
+      lookups_.misses_.add(keys_[position], lookups_.context_.now);
+    }
+    lookups_.serve_without_grant(served, verdict, {.is_from_mirror = true});
+  }
+
+  void on_undecided(std::vector<uint16_t> /*positions*/) override {}
+
+ private:
+  Lookups& lookups_;
+  const std::vector<Digest> keys_;
+  const uint64_t last_waiter_;  // Later ones may not be served by an answer to this question.
+};
+
+void Lookups::probe(std::vector<Digest> keys, Time deadline, DoneAt done, Options options) {
+  options.takes_quorum = true;
+  const MirrorReads::Options wanted{.takes_absent = options.takes_unsettled};
+  const auto chain = std::make_shared<ChainAtMirrors>(*this, std::move(keys), deadline,
+                                                      std::move(done), std::move(options));
+  mirrors_.ask(chain->keys(), wanted, chain);
+}
+
+void Lookups::schedule_hedge(const Digest& key, Waiter& waiter) {
+  const GroupId shard = context_.shard_of(key);
+  if (mirrors_.can_ask(shard)) {
+    const bool is_leader_away = links_.leaderless_since(shard) || !links_.can_ask(shard);
+    waiter.hedge_at = context_.now + (is_leader_away ? 0s : mirrors_.patience_with_leader());
+    hedges_.emplace(waiter.hedge_at, key);
+  }
+}
+
+Time Lookups::send_hedges() {
+  std::vector<Digest> keys;
+  for (; !hedges_.empty() && keys.size() < protocol::kMaxQuestionKeys; hedges_.pop()) {
+    const auto [due, key] = hedges_.top();
+    Pending* const pending = find(key);
+    // Mirrors abstain on a key that the leader holds back.
+    if (pending == nullptr || pending->withheld_from ||
+        std::ranges::count(pending->waiters, due, &Waiter::hedge_at) == 0) {
+      continue;
+    }
+    if (due > context_.now) {
+      break;
+    }
+    for (Waiter& waiter : pending->waiters) {
+      waiter.hedge_at = Time::max();
+    }
+    keys.push_back(key);
+  }
+  if (!keys.empty()) {
+    const auto hedge = std::make_shared<HedgeAtMirrors>(*this, std::move(keys));
+    mirrors_.ask(hedge->keys(), {.takes_absent = true, .is_for_pool = true}, hedge);
+  }
+  return hedges_.empty() ? Time::max() : hedges_.top().first;
+}
+
+}  // namespace poolkv::owner
