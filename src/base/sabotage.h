@@ -249,6 +249,9 @@ enum class Safeguard {
   kMirrorNeedsLease,         // A mirror answers only under a serving lease,
   kMirrorNeedsWholeTable,    // and from a whole table.
   kMirrorTellsEarlierLease,  // Its renewals say while that lease is an earlier leader's.
+  kMirrorVoidsEpoch,         // It keeps none from the same leader.
+  kDropDismissedTable,       // It drops a table before it confirms its dismissal.
+  kMirrorHidesFenced,        // It names no fenced holder.
   kMirrorChecksGeneration,   // It gives no cleared record,
   kMirrorKnowsFences,        // and no answer unless it knows every fence.
   kAskMirrorsUnderLease,     // A reader asks only under a lease of its own.

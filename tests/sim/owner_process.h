@@ -136,6 +136,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void serve(transfer::ServeId id, Extent from) override;
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;
+  void post_question(const transfer::Peer& mirror, ByteSpan question) override;
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
   Duration backlog() const override;
   std::vector<transfer::SpareLink> set_aside(const transfer::Peer& source,

@@ -32,6 +32,8 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   Link(Context& context, Urgency lane)
       : context_(context), lane_(lane), thread_(&context.threads(lane).first()) {}
+  // With a channel that another link has given up.
+  Link(Context& context, IoThread& thread, Channel channel);
 
   // Called only while the channel is open and its handshake is over.
   virtual Next exchange() = 0;
@@ -56,7 +58,9 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   void set_lent(bool lent);
   bool is_backed_up() const { return signed_bytes_ > 0; }  // The socket has refused some frames.
   void open(Channel channel);
-  void join_lane(Urgency lane);
+  Channel give_up_channel();  // The turn must then close the link.
+  void join_lane(Urgency lane) { join_lane(lane, context_.threads(lane).next_in_turn()); }
+  void join_lane(Urgency lane, IoThread& thread);
   // A link that turns busy moves to an idler thread, if its own has other busy links.
   void set_busy(bool busy);
   Next reject();

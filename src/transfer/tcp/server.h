@@ -1,6 +1,7 @@
 // The sending half of the transport. It lets receivers in, and passes the core's answers to them.
 #pragma once
 
+#include "transfer/tcp/question_links.h"
 #include "transfer/tcp/serve_link.h"
 
 namespace poolkv::transfer {
@@ -10,7 +11,7 @@ class Server : public Task,
                public std::enable_shared_from_this<Server>,
                private ServeLink::Listener {
  public:
-  explicit Server(Context& context) : context_(context) {}
+  Server(Context& context, QuestionLinks& questions) : context_(context), questions_(questions) {}
 
   void accept_from(Fd listener);
 
@@ -24,9 +25,11 @@ class Server : public Task,
   void run() override;
   void await_connections();
   ServeId new_serve(ServeLink& link) override;
+  void on_link_for_questions(Channel channel) override { questions_.admit(std::move(channel)); }
   void on_finished(ServeLink& link) override;
 
   Context& context_;
+  QuestionLinks& questions_;
   Fd listener_;
   std::atomic<bool> is_resting_ = false;  // Out of descriptors, until the next sweep.
 

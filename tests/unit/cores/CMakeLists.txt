@@ -12,6 +12,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)
+poolkv_test(mirror_test SOURCES mirror_table_test.cc mirror_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(link_warmer_test SOURCES link_warmer_test.cc LIBRARIES poolkv_owner_core)
 
 # The simulator's operator resets only shards whose old majority is gone, so this rule is shown here.
@@ -131,6 +132,15 @@ if(POOLKV_SABOTAGE)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+  set(safeguards mirror-needs-lease mirror-needs-whole-table mirror-tells-earlier-lease mirror-voids-epoch
+                 drop-dismissed-table mirror-checks-generation mirror-knows-fences mirror-hides-fenced)
+  set(tests AbstainsOnce AbstainsUntil AnswersThrough ANewEpoch DropsItsTable GivesNoCleared UsesOnlyLeases
+            HidesFenced)
+  foreach(safeguard test IN ZIP_LISTS safeguards tests)
+    add_test(NAME mirror_without_${safeguard} COMMAND mirror_test --gtest_filter=MirrorTest.${test}*)
+    set_tests_properties(mirror_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
   add_test(NAME cores_without_owners-witness COMMAND cores_test --gtest_filter=OwnersWitnessTest.*)

@@ -198,6 +198,13 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
       peer(to).core.on_note(self, bytes, rig.now_);
     });
   }
+  void post_question(const transfer::Peer& mirror, ByteSpan question) override {
+    if (!question.empty()) {
+      later([this, to = mirror.incarnation, bytes = Bytes(question.begin(), question.end())] {
+        peer(to).post({self}, peer(to).core.mirror().answer(self, bytes, rig.now_));
+      });
+    }
+  }
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
   Duration backlog() const override { return own_backlog; }
   std::vector<transfer::SpareLink> set_aside(const transfer::Peer& /*source*/,

@@ -64,6 +64,11 @@ class RawPeer {
     }
   }
 
+  void await_input() {
+    pollfd query{socket_.get(), POLLIN};
+    POOLKV_CHECK(poll(&query, 1, 60'000) == 1);
+  }
+
   // Without reading anything. False if it stays open for a generous time.
   bool is_closed_soon() {
     pollfd query{socket_.get(), POLLRDHUP};

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "base/random.h"
 #include "net/io/socket.h"
 
@@ -110,6 +111,16 @@ void TestOwner::withdraw_if_unheard(const Pull& pull) {
 
 void TestOwner::post(const Peer& to, ByteSpan note) {
   locked([&] { transport_->post(to, note); });
+}
+
+void TestOwner::ask(const Peer& mirror, ByteSpan question) {
+  locked([&] { transport_->post_question(mirror, question); });
+}
+
+Bytes TestOwner::on_question(Incarnation sender, ByteSpan question) {
+  Bytes answer = encode(sender);
+  answer.insert(answer.end(), question.begin(), question.end());
+  return as_text(question) == kGarbageQuestion ? Bytes() : answer;
 }
 
 PullResult TestOwner::result_of(const Pull& pull) {

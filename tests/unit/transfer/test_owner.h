@@ -49,6 +49,10 @@ class TestOwner : private TransportEvents {
   void withdraw(const Pull& pull);
   void withdraw_if_unheard(const Pull& pull);
   void post(const Peer& to, ByteSpan note);
+  // Its answer is the asker's incarnation and then the question, or nothing for kGarbageQuestion.
+  void ask(const Peer& mirror, ByteSpan question);
+  static constexpr std::string_view kGarbageQuestion = "garbage";
+  std::unique_lock<std::mutex> hold_lock() { return std::unique_lock(mutex_); }
   void warm(const Peer& source, Urgency urgency);
 
   PullResult result_of(const Pull& pull);
@@ -60,6 +64,7 @@ class TestOwner : private TransportEvents {
   void on_events(std::span<const Event> events) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override {}
+  Bytes on_question(Incarnation sender, ByteSpan question) override;
 
   void handle(const Pulled& pulled);
   void handle(const Asked& asked);

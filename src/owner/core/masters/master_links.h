@@ -32,8 +32,21 @@ class MasterLinks {
                                                                      const ObservedCommit&) {};
   };
 
+  // For whoever else serves under these leases. It hears before anything more is transmitted.
+  class LeaseObserver {
+   public:
+    virtual ~LeaseObserver() = default;
+
+    // With a later term, the last epoch's lease stands for as long as renewals say that it is kept.
+    virtual void on_new_epoch(GroupId shard, bool has_later_term) = 0;
+    virtual void on_renewed(GroupId shard, Time deadline, LogIndex roster) = 0;
+    virtual bool keeps_earlier_lease(GroupId shard) const = 0;
+  };
+
   MasterLinks(const LocalState& state, FleetSelector fleet_selector, Hooks hooks)
       : state_(state), hooks_(std::move(hooks)), fleet_selector_(std::move(fleet_selector)) {}
+
+  void set_observer(LeaseObserver& observer) { observer_ = &observer; }
 
   // Before the first check-in: what the predecessors have seen of each group.
   void remember(std::span<const ObservedCommit> observed_commits);
@@ -130,6 +143,7 @@ class MasterLinks {
   // Renews every lease if `all`, and otherwise those that their epochs have yet to get. A leader
   // may drop those renewals. Any other is only late, and to repeat it would make it later.
   void renew(bool all);
+  void renew_lease(GroupId shard);
   // Returns when to call it again, if it has held something back.
   Time flush();
 
@@ -163,11 +177,11 @@ class MasterLinks {
   void note_leaders();
   void count(GroupId shard, const Request& request);
   Time next_frames();
-  void start_epoch(GroupId shard, bool keeps_lease = false);
-  void renew_lease(GroupId shard);
+  void start_epoch(GroupId shard, bool has_later_term = false, bool keeps_lease = false);
 
   const LocalState& state_;
   Hooks hooks_;
+  LeaseObserver* observer_ = nullptr;
   protocol::Outbox<protocol::ToMaster> outbox_;
   MasterTraffic traffic_;
   Time last_frames_;
