@@ -93,6 +93,12 @@ def throttled_toward(address: str, rate: str, end: str = "dst") -> Iterator[None
         _configure("tc", "qdisc", "del", "dev", "lo", "root")
 
 
+def send_packets_singly() -> None:
+    """So that a rule sees each as it would be on a wire, and not many as one."""
+    _require_private_network()
+    _configure("ip", "link", "set", "lo", "gso_max_segs", "1")
+
+
 def add_address(host: str) -> None:
     _require_private_network()
     _configure("ip", "address", "add", host, "dev", "lo")

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "net/io/socket.h"
-
 namespace poolkv::net {
 namespace {
 
@@ -61,7 +59,7 @@ void Dialer::dial(const std::string& address, Target& target, Time now) {
   }
   target.due = Time::max();
   target.started = now;
-  handler_(address, *found ? start_connect(**found) : found->error());
+  handler_(address, *found ? start_connect(**found, target.packets) : found->error());
 }
 
 }  // namespace poolkv::net

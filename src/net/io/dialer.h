@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "net/io/followed_name.h"
+#include "net/io/socket.h"
 #include "net/io/timer.h"
 
 namespace poolkv::net {
@@ -23,7 +24,10 @@ class Dialer {
 
   // True if this is news, and not the same trouble as the last time.
   bool ended(const std::string& address, const std::string& reason);
-  // Instead, for an attempt that was no failure.
+  // For the next connections to an address that has yet to be `ended`.
+  void set_packets(const std::string& address, PacketSize size) {
+    targets_.at(address).packets = size;
+  }
 
  private:
   struct Target {
@@ -32,6 +36,7 @@ class Dialer {
     Time started;
     Duration pause{};
     std::string last_reason;
+    PacketSize packets = PacketSize::kLargest;
   };
 
   void dial_those_due();

@@ -75,8 +75,12 @@ Result<Fd> listen_on(const Address& address) {
   return error;
 }
 
-Result<Fd> start_connect(const Address& address) {
+Result<Fd> start_connect(const Address& address, PacketSize packets) {
   Fd fd = open_socket(address);
+  if (fd && packets == PacketSize::kSmall) {
+    const int segment_bytes = 1220;  // With its headers, the least that IPv6 must carry.
+    setsockopt(fd.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, sizeof segment_bytes);
+  }
   if (!fd || !begin_attempt(fd, address)) {
     return connect_error();
   }
@@ -152,6 +156,12 @@ SendProgress send_progress(int socket) {
     return {};  // Some sandboxes do not count.
   }
   return {info.tcpi_bytes_acked, info.tcpi_bytes_acked + waiting, info.tcpi_snd_wnd};
+}
+
+bool is_resending(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits > 0;
 }
 
 Address local_address(int socket) {

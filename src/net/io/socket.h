@@ -7,11 +7,14 @@
 
 namespace poolkv::net {
 
+// Of both directions of a connection. Small packets pass any path, whatever the cards' MTU says.
+enum class PacketSize : uint8_t { kLargest, kSmall };
+
 // Port 0 picks a free one, which `local_address` tells.
 Result<Fd> listen_on(const Address& address);
 
 // The socket turns writable once the attempt has ended, and `connect_result` says how.
-Result<Fd> start_connect(const Address& address);
+Result<Fd> start_connect(const Address& address, PacketSize packets = PacketSize::kLargest);
 Result<> connect_result(int socket);
 // Whether the name server or the host says that nothing listens at this "HOST:PORT". Silence says
 // no such thing. It blocks.
@@ -42,6 +45,8 @@ struct SendProgress {
 };
 
 SendProgress send_progress(int socket);
+// Whether its oldest bytes have timed out, and are still not acknowledged.
+bool is_resending(int socket);
 
 Address local_address(int socket);
 Address remote_address(int socket);

@@ -97,7 +97,8 @@ class Links {
   Handshake handshake() const;
   Result<> check_address(const Peer& peer) const;
   void tick();
-  void remove(LinkId id, const Error& reason);
+  static bool has_stalled(const Entry& entry);
+  void remove(LinkId id, Error reason);
   void report(const Peer& peer, const Error& reason);
   std::shared_ptr<Link> find(LinkId id);
 

@@ -7,7 +7,7 @@ import pytest
 import poolkv
 from harness import KIB, MIB, PATIENCE, payload, put_eventually, read, wait_until
 from hosts import masters_at
-from network import between, dropping
+from network import between, dropping, send_packets_singly
 
 MASTERS = masters_at("m0", "m1", "m2")
 
@@ -130,3 +130,23 @@ def test_an_owner_that_is_cut_off_from_one_master_evicts_nothing_for_that_master
         # It rightly takes a few while a lease is running out.
         wait_until(lambda: passing_bytes(hosts, owners[0]) < 4 * MIB, "its pool is not clogged")
         assert all(stores[1].contains_many(list(values), timeout=PATIENCE))
+
+
+@pytest.mark.parametrize(
+    "way",
+    ["ip saddr 127.0.1.0/24 ip daddr != 127.0.0.1", "ip daddr 127.0.1.0/24"],
+    ids=["from masters", "to masters"],
+)
+def test_links_that_lose_large_packets_go_on_with_small_ones(hosts, way: str) -> None:
+    """Bug 905. Owners reach each other as before, and the tool hears the masters."""
+    send_packets_singly()
+    owners = start_fleet(hosts, owners=2)
+    store = hosts.connect(owners[0])
+    keys = store.chain_keys([f"block/{number}" for number in range(200)])
+    values = [payload(key, 4 * KIB) for key in keys]
+    with dropping(f"{way} meta length > 1500"):
+        wait_until(lambda: not any(store.save(keys, values, timeout=2)), "a long chain is saved")
+        hosts.await_health(MASTERS)
+        reader = hosts.connect(owners[1])
+        assert [read(reader, key) for key in keys] == values
+    assert "MTU" in owners[0].log()
