@@ -230,6 +230,7 @@ Safeguard named(std::string_view name) {
       {"mirror-voids-epoch", Safeguard::kMirrorVoidsEpoch},
       {"drop-dismissed-table", Safeguard::kDropDismissedTable},
       {"mirror-hides-fenced", Safeguard::kMirrorHidesFenced},
+      {"mirror-reports-uses", Safeguard::kMirrorReportsUses},
       {"mirror-checks-generation", Safeguard::kMirrorChecksGeneration},
       {"mirror-knows-fences", Safeguard::kMirrorKnowsFences},
       {"ask-mirrors-under-lease", Safeguard::kAskMirrorsUnderLease},

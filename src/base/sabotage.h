@@ -252,6 +252,7 @@ enum class Safeguard {
   kMirrorVoidsEpoch,         // It keeps none from the same leader.
   kDropDismissedTable,       // It drops a table before it confirms its dismissal.
   kMirrorHidesFenced,        // It names no fenced holder.
+  kMirrorReportsUses,        // It tells the leader what was read.
   kMirrorChecksGeneration,   // It gives no cleared record,
   kMirrorKnowsFences,        // and no answer unless it knows every fence.
   kAskMirrorsUnderLease,     // A reader asks only under a lease of its own.

@@ -15,9 +15,22 @@ constexpr uint64_t workers_allowance(uint64_t pool_bytes) {
   return 512 * kMiB + pool_bytes / 32;
 }
 
+// For the tables of the shards that it mirrors, at 72 bytes a record. In a fleet of few hosts those
+// have about as many records as it has copies, and at 600 hosts six times as many. So they may also
+// take what its empty slots leave of `overhead`, and a part of what its disk's rows are allowed.
+constexpr uint64_t mirror_allowance(uint64_t pool_bytes, uint64_t copies, uint64_t disk_rows) {
+  constexpr uint64_t kBytesPerDiskRow = 150;
+  const uint64_t empty_slots =
+      slot_limit(pool_bytes) - std::min<uint64_t>(copies, slot_limit(pool_bytes));
+  return 32 * kMiB + std::min(pool_bytes / 512, 160 * kMiB) + empty_slots * kRecordBytesPerSlot +
+         disk_rows * kBytesPerDiskRow;
+}
+
 constexpr uint64_t overhead(uint64_t pool_bytes) {
   const uint64_t page_tables = pool_bytes / 256;
-  return page_tables + slot_limit(pool_bytes) * kRecordBytesPerSlot + workers_allowance(pool_bytes);
+  const uint64_t slots = slot_limit(pool_bytes);
+  return page_tables + slots * kRecordBytesPerSlot + mirror_allowance(pool_bytes, slots, 0) +
+         workers_allowance(pool_bytes);
 }
 
 // The Helm chart allows a sixteenth and 1 GiB, and accepts no limit below an 18th and 768 MiB. The

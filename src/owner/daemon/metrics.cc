@@ -76,6 +76,14 @@ void add_metrics(const MasterTraffic& traffic, service::Metrics& out) {
   }
 }
 
+void add_metrics(const Mirror::Totals& totals, service::Metrics& out) {
+  out.gauge("owner_mirrored_shards", "Shards that this owner answers for.", totals.shards);
+  out.gauge("owner_mirrored_records", "Records in its tables of those.", totals.records);
+  out.gauge("owner_mirrored_bytes", "The memory of those tables.", totals.bytes);
+  out.counter("owner_mirror_questions_total", "Questions that it has answered as a mirror.",
+              totals.questions);
+}
+
 void add_metrics(const MirrorReads::Counts& counts, service::Metrics& out) {
   out.counter("owner_questions_total", "Questions sent to other owners that mirror shards.",
               counts.questions);

@@ -135,9 +135,10 @@ if(POOLKV_SABOTAGE)
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
   set(safeguards mirror-needs-lease mirror-needs-whole-table mirror-tells-earlier-lease mirror-voids-epoch
-                 drop-dismissed-table mirror-checks-generation mirror-knows-fences mirror-hides-fenced)
+                 drop-dismissed-table mirror-checks-generation mirror-knows-fences mirror-hides-fenced
+                 mirror-reports-uses)
   set(tests AbstainsOnce AbstainsUntil AnswersThrough ANewEpoch DropsItsTable GivesNoCleared UsesOnlyLeases
-            HidesFenced)
+            HidesFenced ReportsUses)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME mirror_without_${safeguard} COMMAND mirror_test --gtest_filter=MirrorTest.${test}*)
     set_tests_properties(mirror_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

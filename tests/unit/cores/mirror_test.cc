@@ -270,6 +270,22 @@ TEST_F(MirrorTest, KeepsNoMoreThanItsAllowance) {
   EXPECT_EQ(latest<protocol::Confirm>().revocations, 3);
 }
 
+TEST_F(MirrorTest, ReportsUsesToTheLeaderButAHotKeysOnlyNowAndThen) {
+  load();
+  const auto uses_after = [&](Duration pause, bool tells_holders) {
+    state_.now += pause;
+    mirror_.answer({.sender = kReader, .tells_holders = tells_holders, .keys = {kOther, kKey}},
+                   state_.now);
+    sent_ = {protocol::Uses{}};
+    return latest<protocol::Uses>().uses;
+  };
+  EXPECT_THAT(uses_after(0s, false), testing::IsEmpty());
+  EXPECT_THAT(uses_after(0s, true),
+              testing::ElementsAre(testing::FieldsAre(kKey, kHolders, kReader)));
+  EXPECT_THAT(uses_after(1ms, true), testing::IsEmpty());
+  EXPECT_THAT(uses_after(protocol::kTouchInterval, true), testing::SizeIs(1));
+}
+
 TEST_F(MirrorTest, AnswersOnlyAQuestionInItsSendersName) {
   load();
   const Bytes question =

@@ -32,19 +32,12 @@ struct Extended {
   bool keeps_earlier_lease = false;
 };
 
-// A worker has read the key. The holders come along, so that the writer need not look for them.
-struct Used {
-  Digest key;
-  protocol::Holders holders{};
-  Incarnation reader{};
-};
-
 using Errand = std::variant<Forwarded<protocol::ShardRequest>, Forwarded<protocol::QuorumLookup>,
                             Granted, Extended>;
 
 struct Errands {
   std::vector<Errand> in_order;
-  std::vector<Used> uses;  // They are the most, they are small, and their order does not matter.
+  std::vector<protocol::Use> uses;  // They are the most, are small, and need no order.
 
   size_t size() const { return in_order.size() + uses.size(); }
 };

@@ -10,6 +10,7 @@ namespace {
 
 // Two MiB, which take about a tenth of a millisecond to free.
 constexpr int kChunksFreedPerStep = 32;
+constexpr size_t kMostUsesInMessage = 1024;
 
 }  // namespace
 
@@ -68,7 +69,21 @@ void FeedFollower::poll() {
     links_.confirm_now(id);
   }
   owing_.clear();
-  mirror_.take_uses();
+  if (mirror_.has_uses()) {
+    report_uses();
+  }
+}
+
+// They must reach the leader before the evictions that the reader's next save causes, or it cannot
+// spare what has just been read. See journal/mirror-uses.md.
+void FeedFollower::report_uses() {
+  for (const auto& [shard, uses] : mirror_.take_uses()) {
+    for (std::span rest(uses); !rest.empty();) {
+      const std::span some = rest.first(std::min(rest.size(), kMostUsesInMessage));
+      links_.send_soon(shard, protocol::Uses{{some.begin(), some.end()}});
+      rest = rest.subspan(some.size());
+    }
+  }
 }
 
 void FeedFollower::step(uint64_t allowance) {

@@ -52,6 +52,7 @@ class FeedFollower : private MasterLinks::LeaseObserver {
   bool keeps_earlier_lease(GroupId id) const override;
 
   Shard& at(GroupId id);
+  void report_uses();
   void drop(GroupId id);
   void show(GroupId id);
   void leave_earlier_lease(GroupId id);

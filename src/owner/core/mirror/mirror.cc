@@ -6,6 +6,13 @@
 
 namespace poolkv::owner {
 
+namespace {
+
+// Four of the longest prompts. The core takes them at its next event.
+constexpr size_t kMostWaitingUses = 65536;
+
+}  // namespace
+
 protocol::MirrorAnswer Mirror::answer(const protocol::AskMirror& ask, Time now) {
   const std::lock_guard lock(mutex_);
   protocol::MirrorAnswer answer{self_, ask.id};
@@ -13,7 +20,6 @@ protocol::MirrorAnswer Mirror::answer(const protocol::AskMirror& ask, Time now) 
     return answer;
   }
   ++questions_;
-  keys_ += ask.keys.size();
   answer.votes.reserve(ask.keys.size());
   for (std::span rest(ask.keys); !rest.empty();) {
     const std::span few = rest.first(std::min(rest.size(), MirrorTable::kPrefetchKeys));
@@ -52,7 +58,7 @@ GroupId Mirror::shard_of(const Digest& key) const {
 // The test of a local hit, on a record in place of a copy.
 protocol::Vote Mirror::judge(const protocol::AskMirror& ask, const Digest& key, Time now) {
   const GroupId id = shard_of(key);
-  const Shard& shard = shards_[raw(id)];
+  Shard& shard = shards_[raw(id)];
   if (now >= shard.deadline) {
     return protocol::Abstains{};
   }
@@ -70,8 +76,10 @@ protocol::Vote Mirror::judge(const protocol::AskMirror& ask, const Digest& key, 
   if (last_judged_.are_all_away) {
     return protocol::Abstains{};  // Only the leader knows whether it is lost, or who else has it.
   }
-  if (ask.tells_holders) {
-    uses_.add(id, key, entry->holders(), ask.sender);
+  if (ask.tells_holders && waiting_uses_ < kMostWaitingUses && shard.touches.is_news(key, now) &&
+      enforced(Safeguard::kMirrorReportsUses)) {
+    uses_[id].push_back({key, entry->holders(), ask.sender});
+    waiting_uses_.store(waiting_uses_ + 1, std::memory_order_relaxed);
   }
   return protocol::Present{entry->value(), last_judged_.shown, last_judged_.is_any_away};
 }
@@ -94,7 +102,7 @@ Mirror::JudgedHolders Mirror::judge(const protocol::Holders& holders) const {
 
 Mirror::Totals Mirror::totals(Time now) const {
   const std::lock_guard lock(mutex_);
-  Totals totals{.questions = questions_, .keys = keys_};
+  Totals totals{.questions = questions_};
   for (const Shard& shard : shards_) {
     totals.shards += now < shard.deadline ? 1 : 0;
     totals.records += shard.table.size();
@@ -153,9 +161,10 @@ MirrorTable Mirror::take_table(GroupId shard) {
   return std::exchange(shards_[raw(shard)].table, {});
 }
 
-std::vector<UseLog::Run> Mirror::take_uses() {
+std::map<GroupId, std::vector<protocol::Use>> Mirror::take_uses() {
   const std::lock_guard lock(mutex_);
-  return uses_.take();
+  waiting_uses_ = 0;
+  return std::exchange(uses_, {});
 }
 
 }  // namespace poolkv::owner

@@ -2,11 +2,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
+#include <map>
+
 #include "base/spinning_mutex.h"
 #include "owner/core/mirror/mirror_table.h"
-#include "owner/core/mirror/use_log.h"
 #include "protocol/mirror_feed.h"
 #include "protocol/mirror_question.h"
+#include "protocol/recent_touches.h"
+#include "protocol/shard.h"
 
 namespace poolkv::owner {
 
@@ -28,7 +32,6 @@ class Mirror {
     uint64_t records = 0;
     uint64_t bytes = 0;
     uint64_t questions = 0;  // Since the start.
-    uint64_t keys = 0;
   };
 
   // `now` must be from after the question came.
@@ -46,7 +49,9 @@ class Mirror {
   void begin(GroupId shard, std::span<const protocol::NamespaceGeneration> generations);
   // Leaves an empty one, for which it abstains.
   MirrorTable take_table(GroupId shard);
-  std::vector<UseLog::Run> take_uses();
+  // The reads that it has answered, by shard, and whether there are any.
+  std::map<GroupId, std::vector<protocol::Use>> take_uses();
+  bool has_uses() const { return waiting_uses_ > 0; }
 
  private:
   struct Shard {
@@ -54,6 +59,7 @@ class Mirror {
     protocol::Generations generations;
     LogIndex lineup{};
     Time deadline;
+    protocol::RecentTouches touches;
   };
 
   // The keys of a chain mostly have the same holders, which are then judged once.
@@ -73,9 +79,9 @@ class Mirror {
   std::vector<Shard> shards_;  // By id.
   KnownHolders holders_;
   JudgedHolders last_judged_;
-  UseLog uses_;
+  std::map<GroupId, std::vector<protocol::Use>> uses_;
+  std::atomic<size_t> waiting_uses_ = 0;
   uint64_t questions_ = 0;
-  uint64_t keys_ = 0;
 };
 
 }  // namespace poolkv::owner

@@ -6,14 +6,14 @@
 #include "base/digest.h"
 #include "protocol/timing.h"
 
-namespace poolkv::master {
+namespace poolkv::protocol {
 
-// Keeps a hot key from flooding its holders with news that they already have.
+// Keeps a hot key from flooding its leader and its holders with news that they already have.
 class RecentTouches {
  public:
   bool is_news(const Digest& key, Time now) {
     Entry& entry = entries_[key.low % entries_.size()];
-    if (entry.key == key.high && now - entry.passed_on < protocol::kTouchInterval) {
+    if (entry.key == key.high && now - entry.passed_on < kTouchInterval) {
       return false;
     }
     entry = {key.high, now};
@@ -23,7 +23,7 @@ class RecentTouches {
   // Whether the key's holders may not have heard yet. In a busy shard it is soon forgotten.
   bool is_under_way(const Digest& key, Time now) const {
     const Entry& entry = entries_[key.low % entries_.size()];
-    return entry.key == key.high && now - entry.passed_on < protocol::kTouchUnderWay;
+    return entry.key == key.high && now - entry.passed_on < kTouchUnderWay;
   }
 
  private:
@@ -35,4 +35,4 @@ class RecentTouches {
   std::array<Entry, 256> entries_{};
 };
 
-}  // namespace poolkv::master
+}  // namespace poolkv::protocol
