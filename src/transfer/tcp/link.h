@@ -73,6 +73,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   Context& context_;
   std::vector<Event> events_;  // Those that are yet to be told.
   bool owes_lull_ = false;
+  bool signs_frames_ = true;
   std::optional<Channel> channel_;
   Bytes outbox_;                         // Frames, which `write_outbox` signs.
   std::atomic<Time> due_ = Time::max();  // When it needs a turn even if nothing happens.

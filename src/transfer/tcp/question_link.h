@@ -19,6 +19,8 @@ class QuestionLink : public Link {
   // False for garbage.
   virtual bool on_frame(ByteSpan body) = 0;
   Next read_frames();
+  // After the Hello. Encryption authenticates too, and SipHash would add a quarter to a key's cost.
+  bool needs_tags() const { return channel_->protection() == Channel::Protection::kPlain; }
   void wind_up() override { has_closed_ = true; }
 
  private:

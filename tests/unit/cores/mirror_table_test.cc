@@ -16,7 +16,7 @@ protocol::Record record_of(const Digest& key, uint64_t sequence = 1) {
 MirrorTable table_of(uint64_t records) {
   MirrorTable table;
   for (uint64_t key = 0; key < records; ++key) {
-    table.put(MirrorTable::Entry(record_of({key, 0})));
+    table.apply({.listed = {record_of({key, 0})}});
   }
   return table;
 }
@@ -30,7 +30,7 @@ TEST(MirrorTable, KeepsAllThatAnAnswerNeeds) {
       .holders = {Incarnation{1}, protocol::kVacancy, Incarnation{3}, Incarnation{4}},
       .generation = protocol::NamespaceGeneration::of(protocol::NamespaceId{1023}, 16000)};
   MirrorTable table;
-  table.put(MirrorTable::Entry(record));
+  table.apply({.listed = {record}});
 
   const MirrorTable::Entry* entry = table.find(record.value.key);
   ASSERT_NE(entry, nullptr);
@@ -49,9 +49,9 @@ TEST(MirrorTable, AgreesWithAMapAsItGrowsAndShrinks) {
     for (uint64_t step = 1; step < 5 * kKeys; ++step) {
       const Digest key{random.below(kKeys), 5};
       if (random.fraction() < share_of_puts) {
-        table.put(MirrorTable::Entry(record_of(key, expected[key] = step)));
+        table.apply({.listed = {record_of(key, expected[key] = step)}});
       } else {
-        table.erase(key);
+        table.apply({.ended = {{.key = key}}});
         expected.erase(key);
       }
     }
@@ -70,7 +70,7 @@ TEST(MirrorTable, TakesWhatTheManualSaysAndGivesItBack) {
   MirrorTable table = table_of(kRecords);
   EXPECT_LE(table.bytes(), 72 * kRecords + kSlack);
   for (uint64_t key = 0; key < kRecords; ++key) {
-    table.erase({key, 0});
+    table.apply({.ended = {{.key = {key, 0}}}});
   }
   EXPECT_LE(table.bytes(), 8 * kRecords + kSlack);
 }

@@ -263,7 +263,9 @@ TEST_F(MirrorTest, KeepsNoMoreThanItsAllowance) {
   const uint64_t bytes = mirror_.totals(state_.now).bytes;
   follower_.step(bytes);
   EXPECT_EQ(vote_on(kKey), present());
+  EXPECT_FALSE(follower_.lacks_memory());
   follower_.step(bytes - 1);
+  EXPECT_TRUE(follower_.lacks_memory());
   feed({.stage = FeedStage::kWhole, .listed = {record_of(kOther)}});
   EXPECT_EQ(vote_on(kKey), Vote{});
   EXPECT_EQ(mirror_.totals(state_.now).bytes, 0);

@@ -11,6 +11,7 @@ namespace {
 // Two MiB, which take about a tenth of a millisecond to free.
 constexpr int kChunksFreedPerStep = 32;
 constexpr size_t kMostUsesInMessage = 1024;
+constexpr Duration kRestAfterLackOfMemory = 10min;
 
 }  // namespace
 
@@ -34,16 +35,31 @@ void FeedFollower::on_changes(GroupId id, const protocol::Changes& changes) {
     drop(id);
   }
   if (shard.stage != Stage::kNone) {
-    mirror_.apply(id, changes);
-    if (changes.stage == FeedStage::kWhole) {
-      shard.stage = Stage::kWhole;
-      shard.position = changes.position;
-    }
-    changes.stage == FeedStage::kWhole ? leave_earlier_lease(id) : show(id);
+    apply(id, changes);
   }
   links_.confirm_revocation(id);
   if (!std::exchange(shard.owes_confirmation, true)) {
     owing_.push_back(id);
+  }
+}
+
+void FeedFollower::apply(GroupId id, const protocol::Changes& changes) {
+  Shard& shard = at(id);
+  const bool is_whole =
+      changes.stage == FeedStage::kWhole || !enforced(Safeguard::kMirrorNeedsWholeTable);
+  if (shard.stage == Stage::kLoading) {
+    if (!is_whole) {
+      shard.loading.apply(changes);
+      return;
+    }
+    mirror_.exchange_table(id, std::exchange(shard.loading, {}));
+  }
+  mirror_.apply(id, changes);
+  if (is_whole) {
+    shard.position = changes.position;
+    if (std::exchange(shard.stage, Stage::kWhole) != Stage::kWhole) {
+      leave_earlier_lease(id);
+    }
   }
 }
 
@@ -93,16 +109,24 @@ void FeedFollower::step(uint64_t allowance) {
       leave_earlier_lease(id);
     }
   }
-  // It goes on confirming, which is safe since it abstains.
-  for (size_t index = shards_.size(); index-- > 1 && mirror_.totals({}).bytes > allowance;) {
-    tables_refused_ += shards_[index].stage != Stage::kNone ? 1 : 0;
+  // Until it is dismissed it goes on confirming, which is safe since it abstains.
+  for (size_t index = shards_.size(); index-- > 1 && bytes() > allowance;) {
     drop(static_cast<GroupId>(index));
+    lacks_memory_until_ = state_.now + kRestAfterLackOfMemory;
   }
   for (int chunks = 0; chunks < kChunksFreedPerStep && !dropped_.empty(); ++chunks) {
     if (!dropped_.back().free_a_chunk()) {
       dropped_.pop_back();
     }
   }
+}
+
+uint64_t FeedFollower::bytes() const {
+  uint64_t bytes = mirror_.totals(state_.now).bytes;
+  for (const Shard& shard : shards_) {
+    bytes += shard.loading.bytes();
+  }
+  return bytes;
 }
 
 // A later leader waits until the lease has run out, or is said to be given up. But the same leader
@@ -153,7 +177,8 @@ FeedFollower::Shard& FeedFollower::at(GroupId id) {
 void FeedFollower::drop(GroupId id) {
   if (Shard& shard = at(id); std::exchange(shard.stage, Stage::kNone) != Stage::kNone) {
     shard.position = {};
-    dropped_.push_back(mirror_.take_table(id));
+    dropped_.push_back(std::exchange(shard.loading, {}));
+    dropped_.push_back(mirror_.exchange_table(id, {}));
     leave_earlier_lease(id);
   }
 }
@@ -169,11 +194,9 @@ void FeedFollower::show(GroupId id) {
   if (shard.stage == Stage::kNone) {
     return;
   }
-  const bool is_whole =
-      shard.stage == Stage::kWhole ||
-      (shard.stage == Stage::kLoading && !enforced(Safeguard::kMirrorNeedsWholeTable));
-  const Time deadline = std::min(
-      is_whole ? shard.deadline : shard.earlier_deadline.value_or(Time{}), shard.informed_until);
+  const Time leased_until =
+      shard.stage == Stage::kWhole ? shard.deadline : shard.earlier_deadline.value_or(Time{});
+  const Time deadline = std::min(leased_until, shard.informed_until);
   const bool ignores_lease = deadline != Time{} && !enforced(Safeguard::kMirrorNeedsLease);
   mirror_.answer_until(id, ignores_lease ? Time::max() : deadline);
 }

@@ -25,7 +25,8 @@ class FeedFollower : private MasterLinks::LeaseObserver {
   // Every few tens of milliseconds. It drops tables while they take more than `allowance` bytes.
   void step(uint64_t allowance = UINT64_MAX);
 
-  uint64_t tables_refused() const { return tables_refused_; }  // For want of memory.
+  // Whether it has lately had to, so that leaders should enlist others.
+  bool lacks_memory() const { return state_.now < lacks_memory_until_; }
 
  private:
   enum class Stage : uint8_t {
@@ -37,6 +38,7 @@ class FeedFollower : private MasterLinks::LeaseObserver {
 
   struct Shard {
     Stage stage = Stage::kNone;
+    MirrorTable loading;  // The Mirror gets it once it is whole, so no page holds up a question.
     protocol::FeedPosition position;
     bool is_enlisted = false;  // In this epoch.
     bool owes_confirmation = false;
@@ -52,7 +54,9 @@ class FeedFollower : private MasterLinks::LeaseObserver {
   bool keeps_earlier_lease(GroupId id) const override;
 
   Shard& at(GroupId id);
+  void apply(GroupId id, const protocol::Changes& changes);
   void report_uses();
+  uint64_t bytes() const;
   void drop(GroupId id);
   void show(GroupId id);
   void leave_earlier_lease(GroupId id);
@@ -64,7 +68,7 @@ class FeedFollower : private MasterLinks::LeaseObserver {
   std::vector<Shard> shards_;  // By id.
   std::vector<GroupId> owing_;
   std::vector<MirrorTable> dropped_;
-  uint64_t tables_refused_ = 0;
+  Time lacks_memory_until_;
 };
 
 }  // namespace poolkv::owner

@@ -21,24 +21,17 @@ protocol::MirrorAnswer Mirror::answer(const protocol::AskMirror& ask, Time now) 
   }
   ++questions_;
   answer.votes.reserve(ask.keys.size());
-  for (std::span rest(ask.keys); !rest.empty();) {
-    const std::span few = rest.first(std::min(rest.size(), MirrorTable::kPrefetchKeys));
-    rest = rest.subspan(few.size());
-    for (const Digest& key : few) {
-      shards_[raw(shard_of(key))].table.prefetch_bucket(key);
+  const auto to_prefetch = [this](const Digest& key, int step) {
+    return shards_[raw(shard_of(key))].table.to_prefetch(key, step);
+  };
+  for_each_prefetched(ask.keys, to_prefetch, [&](const Digest& key) {
+    const GroupId id = shard_of(key);
+    const protocol::Vote& vote = answer.votes.emplace_back(judge(ask, key, now));
+    if (std::holds_alternative<protocol::Absent>(vote) &&
+        std::ranges::count(answer.tables, id, &protocol::TableVersion::shard) == 0) {
+      answer.tables.push_back({id, shards_[raw(id)].lineup});
     }
-    for (const Digest& key : few) {
-      shards_[raw(shard_of(key))].table.prefetch_entry(key);
-    }
-    for (const Digest& key : few) {
-      const GroupId id = shard_of(key);
-      const protocol::Vote& vote = answer.votes.emplace_back(judge(ask, key, now));
-      if (std::holds_alternative<protocol::Absent>(vote) &&
-          std::ranges::count(answer.tables, id, &protocol::TableVersion::shard) == 0) {
-        answer.tables.push_back({id, shards_[raw(id)].lineup});
-      }
-    }
-  }
+  });
   return answer;
 }
 
@@ -131,18 +124,7 @@ void Mirror::answer_until(GroupId shard, Time deadline) {
 void Mirror::apply(GroupId id, const protocol::Changes& changes) {
   const std::lock_guard lock(mutex_);
   Shard& shard = shards_[raw(id)];
-  for (const auto& [key, value] : changes.ended) {
-    const MirrorTable::Entry* entry = shard.table.find(key);
-    if (entry != nullptr && (value == WriteId{} || value == entry->id() || entry->is_withheld())) {
-      shard.table.erase(key);
-    }
-  }
-  for (const Digest& key : changes.withheld) {
-    shard.table.put(MirrorTable::Entry::withheld(key));
-  }
-  for (const protocol::Record& record : changes.listed) {
-    shard.table.put(MirrorTable::Entry(record));
-  }
+  shard.table.apply(changes);
   if (changes.stage == protocol::FeedStage::kWhole) {
     shard.lineup = changes.lineup;
   }
@@ -155,10 +137,10 @@ void Mirror::begin(GroupId shard, std::span<const protocol::NamespaceGeneration>
   }
 }
 
-MirrorTable Mirror::take_table(GroupId shard) {
+MirrorTable Mirror::exchange_table(GroupId shard, MirrorTable table) {
   const std::lock_guard lock(mutex_);
   shards_[raw(shard)].deadline = {};
-  return std::exchange(shards_[raw(shard)].table, {});
+  return std::exchange(shards_[raw(shard)].table, std::move(table));
 }
 
 std::map<GroupId, std::vector<protocol::Use>> Mirror::take_uses() {

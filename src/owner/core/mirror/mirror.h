@@ -24,7 +24,7 @@ struct KnownHolders {
 // it current.
 //
 // Thread-safe, with a lock of its own, so that no question waits for the core's. No call holds that
-// lock for longer than one question or one Changes takes.
+// lock for longer than one question takes, or one Changes to a whole table.
 class Mirror {
  public:
   struct Totals {
@@ -47,8 +47,8 @@ class Mirror {
   void answer_until(GroupId shard, Time deadline);
   void apply(GroupId shard, const protocol::Changes& changes);
   void begin(GroupId shard, std::span<const protocol::NamespaceGeneration> generations);
-  // Leaves an empty one, for which it abstains.
-  MirrorTable take_table(GroupId shard);
+  // It abstains until the next `answer_until`.
+  MirrorTable exchange_table(GroupId shard, MirrorTable table);
   // The reads that it has answered, by shard, and whether there are any.
   std::map<GroupId, std::vector<protocol::Use>> take_uses();
   bool has_uses() const { return waiting_uses_ > 0; }

@@ -38,26 +38,41 @@ const MirrorTable::Entry* MirrorTable::find(const Digest& key) const {
   return nullptr;
 }
 
-void MirrorTable::put(Entry entry) {
+void MirrorTable::apply(const protocol::Changes& changes) {
+  for_each_prefetched(
+      changes.ended, [this](const auto& ended, int step) { return to_prefetch(ended.key, step); },
+      [this](const protocol::Ended& ended) { end(ended); });
+  for (const Digest& key : changes.withheld) {
+    put(Entry::withheld(key));
+  }
+  for_each_prefetched(
+      changes.listed,
+      [this](const auto& record, int step) { return to_prefetch(record.value.key, step); },
+      [this](const protocol::Record& record) { put(Entry(record)); });
+}
+
+void MirrorTable::put(const Entry& entry) {
   while (buckets_.size() <= size() * kBucketsPerEntry) {
     add_bucket();
   }
   if (uint32_t& link = link_to(entry.key_); link != kNone) {
-    entry.next_ = entries_[link].next_;
+    const uint32_t next = entries_[link].next_;
     entries_[link] = entry;
+    entries_[link].next_ = next;
   } else {
     link = static_cast<uint32_t>(size());
-    entry.next_ = kNone;
     entries_.push_back(entry);
   }
 }
 
 // The last entry fills the hole, so a table that shrinks gives its memory back.
-void MirrorTable::erase(const Digest& key) {
-  if (find(key) == nullptr) {
+void MirrorTable::end(const protocol::Ended& ended) {
+  const Entry* entry = find(ended.key);
+  if (entry == nullptr ||
+      !(ended.value == WriteId{} || ended.value == entry->id() || entry->is_withheld())) {
     return;
   }
-  uint32_t& link = link_to(key);
+  uint32_t& link = link_to(ended.key);
   const uint32_t hole = std::exchange(link, entries_[link].next_);
   if (const size_t last = size() - 1; hole != last) {
     link_to(entries_[last].key_) = hole;
@@ -66,16 +81,21 @@ void MirrorTable::erase(const Digest& key) {
   entries_.pop_back();
 }
 
-void MirrorTable::prefetch_bucket(const Digest& key) const {
-  if (size() > 0) {
-    __builtin_prefetch(&buckets_[bucket_of(key)]);
+const void* MirrorTable::to_prefetch(const Digest& key, int step) const {
+  if (size() == 0) {
+    return nullptr;
   }
-}
-
-void MirrorTable::prefetch_entry(const Digest& key) const {
-  if (const uint32_t first = size() > 0 ? buckets_[bucket_of(key)] : kNone; first != kNone) {
-    __builtin_prefetch(&entries_[first]);
+  const uint32_t* link = &buckets_[bucket_of(key)];
+  if (step == 0) {
+    return link;
   }
+  for (; *link != kNone && step > 1; --step) {
+    if (entries_[*link].key_ == key) {
+      return nullptr;
+    }
+    link = &entries_[*link].next_;
+  }
+  return *link != kNone ? &entries_[*link] : nullptr;
 }
 
 // The hash has a seed, since a worker can choose its digests.

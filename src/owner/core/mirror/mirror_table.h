@@ -1,7 +1,7 @@
 #pragma once
 
 #include "owner/core/mirror/chunked_array.h"
-#include "protocol/value.h"
+#include "protocol/mirror_feed.h"
 
 namespace poolkv::owner {
 
@@ -43,15 +43,13 @@ class MirrorTable {
 
   // The pointer lasts until the next change.
   const Entry* find(const Digest& key) const;
-  // Replaces whatever its key has.
-  void put(Entry entry);
-  void erase(const Digest& key);
+  void apply(const protocol::Changes& changes);
 
-  // A search takes two cache misses in a row. Prefetching each step for several keys before the
-  // next lets their misses overlap.
-  static constexpr size_t kPrefetchKeys = 16;
-  void prefetch_bucket(const Digest& key) const;
-  void prefetch_entry(const Digest& key) const;
+  // A search misses the cache at its bucket, and then at each entry of that. Prefetching each step
+  // for several keys before the next lets their misses overlap. Null if the search ends sooner.
+  static constexpr int kPrefetchSteps = 3;
+  static constexpr size_t kPrefetchKeys = 32;
+  const void* to_prefetch(const Digest& key, int step) const;
 
   // For a table that is given up, and must not be used again. False once nothing is left.
   bool free_a_chunk() { return entries_.pop_chunk() || buckets_.pop_chunk(); }
@@ -60,6 +58,9 @@ class MirrorTable {
   static constexpr uint32_t kNone = UINT32_MAX;
   static constexpr size_t kBucketsPerEntry = 2;
 
+  // Replaces whatever its key has.
+  void put(const Entry& entry);
+  void end(const protocol::Ended& ended);
   size_t bucket_of(const Digest& key) const;
   // What points to the key's entry, or else the end of its bucket's chain.
   uint32_t& link_to(const Digest& key);
@@ -70,5 +71,23 @@ class MirrorTable {
 };
 
 static_assert(sizeof(MirrorTable::Entry) == kCacheLineBytes);
+
+// Calls `handle` with each item in order, once the search that `to_prefetch(item, step)` stands for
+// is in the cache.
+template <class Item, class ToPrefetch, class Handle>
+void for_each_prefetched(const std::vector<Item>& items, ToPrefetch to_prefetch, Handle handle) {
+  for (std::span rest(items); !rest.empty();) {
+    const std::span few = rest.first(std::min(rest.size(), MirrorTable::kPrefetchKeys));
+    for (int step = 0; step < MirrorTable::kPrefetchSteps; ++step) {
+      for (const Item& item : few) {
+        if (const void* next = to_prefetch(item, step)) {
+          prefetch_lines(next, 1);
+        }
+      }
+    }
+    std::ranges::for_each(few, handle);
+    rest = rest.subspan(few.size());
+  }
+}
 
 }  // namespace poolkv::owner
