@@ -22,6 +22,9 @@ add_library(poolkv_master_core STATIC
   lanes/notices.cc
   lanes/outlook.cc
   master.cc
+  mirrors/mirror_choice.cc
+  mirrors/mirror_feeds.cc
+  mirrors/mirror_plan.cc
   shard_state/frozen_table.cc
   shard_state/record_page.cc
   shard_state/record_table.cc

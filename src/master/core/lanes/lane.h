@@ -16,6 +16,7 @@ struct View {
   std::shared_ptr<const Outlook> outlook;  // Null unless the shard is led here.
   std::shared_ptr<const consensus::VoterView> voter_view = std::make_shared<consensus::VoterView>();
   protocol::Renewed renewal;  // But for its `sent`.
+  Stripes uncovered;          // See MirrorFeeds.
 };
 
 // Where one link thread and one shard's writer meet. Nobody else touches it, and the writer only in

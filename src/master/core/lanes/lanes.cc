@@ -24,6 +24,13 @@ Time Lanes::pass(const Stripes& named, const View& view, Time now) {
   return latest;
 }
 
+void Lanes::show_uncovered(const Stripes& uncovered) {
+  for (size_t thread = 0; thread < crew_.link_threads_in_use(); ++thread) {
+    const std::lock_guard lock(lanes_[thread].mutex);
+    lanes_[thread].view.uncovered = uncovered;
+  }
+}
+
 void Lanes::post() {
   for (size_t thread = 0; thread < crew_.link_threads_in_use(); ++thread) {
     if (!ends_[thread].unposted.empty()) {

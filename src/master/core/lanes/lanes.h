@@ -24,7 +24,8 @@ class Lanes {
   // Locks each lane in turn. It posts the notices there, takes the errands, and leaves `named` in
   // the place of the last pass's. Returns the latest time that it has found, or `now`.
   [[nodiscard]] Time pass(const Stripes& named, const View& view, Time now);
-  void post();  // Only that.
+  void show_uncovered(const Stripes& uncovered);  // That part of the view, between passes.
+  void post();                                    // Only that.
   std::span<End> ends() { return ends_; }
 
  private:

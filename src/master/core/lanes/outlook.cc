@@ -6,8 +6,12 @@
 
 namespace poolkv::master {
 
-Outlook::Outlook(Term term, Roster roster, std::vector<Incarnation> overdue)
-    : term_(term), roster_(std::move(roster)), overdue_(std::move(overdue)) {
+Outlook::Outlook(Term term, Roster roster, std::vector<Incarnation> overdue,
+                 std::vector<Incarnation> mirrors)
+    : term_(term),
+      roster_(std::move(roster)),
+      overdue_(std::move(overdue)),
+      mirrors_(std::move(mirrors)) {
   // Of the owners of one machine only the first, since a record may name two.
   absl::flat_hash_set<uint32_t> machines;
   for (const Roster::Entry& entry : roster_.entries) {
@@ -28,10 +32,12 @@ bool Outlook::are_all_well(const protocol::Holders& holders) const {
 }
 
 protocol::Found Outlook::found(const protocol::Record& record, Incarnation asker,
-                               std::optional<protocol::Sources> sources) const {
+                               std::optional<protocol::Sources> sources,
+                               const Stripes& uncovered) const {
   const bool is_degraded = !are_all_well(record.holders) && roster_.is_degraded(record.holders);
   protocol::Found found{record, sources.has_value(), is_degraded,
-                        sources.value_or(protocol::Sources{})};
+                        sources.value_or(protocol::Sources{}),
+                        !uncovered[stripe_of(record.value.key)]};
   auto& [first, second] = found.sources;
   if (std::ranges::binary_search(overdue_, first) &&
       !std::ranges::binary_search(overdue_, second)) {

@@ -17,13 +17,13 @@ Tenure::Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>
     : shard_(shard),
       term_(term),
       context_(context),
-      first_term_span_(context.recovery.commit_history(shard).newest()),
+      shards_(context.fleet.facts().settings.shards),
+      earlier_terms_(context.recovery.commit_history(shard)),
       sure_until_(sure_until),
       first_roster_at_(roster.version == LogIndex{} ? now + with_drift(protocol::kServingLease)
                                                     : Time{}),
       roster_(roster.rank()),
-      proposals_(context.groups, shard, *roster.format, Salt{context.random.next()},
-                 context.fleet.facts().settings.shards) {
+      proposals_(context.groups, shard, *roster.format, Salt{context.random.next()}, shards_) {
   sure_until_ = context.groups.sure_until(shard);
 }
 

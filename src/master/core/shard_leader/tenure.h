@@ -15,7 +15,8 @@ class Tenure {
 
   // For any thread.
   Term term() const { return term_; }
-  const TermSpan& first_term_span() const { return first_term_span_; }
+  size_t shards() const { return shards_; }  // The fleet's.
+  const CommitHistory& earlier_terms() const { return earlier_terms_; }
   bool is_sure(Time now) const { return now < sure_until_.load(); }
   Proposals<ShardCommand>& proposals() { return proposals_; }
 
@@ -29,7 +30,8 @@ class Tenure {
   const GroupId shard_;
   const Term term_;
   Context& context_;
-  const TermSpan first_term_span_;
+  const size_t shards_;
+  const CommitHistory earlier_terms_;
   std::atomic<Time>& sure_until_;
   // If the shard is new, the owners of one that it replaces may still serve that one's values.
   // Until it has a roster, it answers nobody.
