@@ -16,7 +16,7 @@ import numpy as np
 from remote_restore import PAUSE, buffers_for, check, percentiles, stock
 
 import poolkv
-from harness import KIB, MIB, Cluster
+from harness import KIB, LINK_FLAGS, MIB, Cluster
 
 # The size of a block, and how many a prefix has.
 PREFIXES = [(64 * KIB, 256), (256 * KIB, 64), (MIB, 32), (8 * MIB, 8)]
@@ -59,12 +59,12 @@ async def compare(store: poolkv.Client, keys: list[str], size: int, blocks: int)
     return ratio
 
 
-def measure(shapes: Sequence[tuple[int, int]], samples: int, flags: list[str]) -> list[float]:
+def measure(shapes: Sequence[tuple[int, int]], samples: int, links: str) -> list[float]:
     ratios = []
     for size, blocks in shapes:
         count = 2 * (UNTIMED + samples) * blocks
         pool_mib = 256 + 2 * count * size // MIB
-        with closing(Cluster(masters=1, owners=3, pool_mib=pool_mib, flags=flags)) as cluster:
+        with closing(Cluster(masters=1, owners=3, pool_mib=pool_mib, links=links)) as cluster:
             # The reader's host is away while the blocks are saved, so it gets no copy of any.
             cluster.owners[0].kill()
             keys = stock([cluster.connect(1), cluster.connect(2)], count, size)
@@ -77,13 +77,14 @@ def measure(shapes: Sequence[tuple[int, int]], samples: int, flags: list[str]) -
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--samples", type=int, default=24, help="of each call, for each size")
-    parser.add_argument("--encrypt-data", action="store_true", help="which turns direct reads off")
+    parser.add_argument(
+        "--links", choices=LINK_FLAGS, default="sealed", help="tls has no direct reads"
+    )
     options = parser.parse_args()
     if options.samples < 1:
         parser.error("--samples must be at least 1")
-    flags = ["--owner-flags=--encrypt-data"] if options.encrypt_data else []
     for name, shapes in ("prefixes", PREFIXES), ("lone blocks", LONE_BLOCKS):
-        worst = max(measure(shapes, options.samples, flags))
+        worst = max(measure(shapes, options.samples, options.links))
         verdict = "met" if worst <= MOST_RATIO else "MISSED"
         print(f"{name}: at worst {worst:.2f}, against an aim of {MOST_RATIO}: {verdict}")
 

@@ -17,6 +17,7 @@ from faults.record.tool import Tool, noting_if_stuck
 from faults.record.worker import CPP_WORKLOAD, WORKLOADS, become_cpp_worker, work
 from faults.run import run
 from faults.scenarios import FAULTS, SCENARIOS, storm
+from harness import LINK_FLAGS
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 FAULTS_BY_NAME = {fault.__name__: fault for fault in FAULTS}
@@ -34,8 +35,8 @@ def run_command(options):
     if options.faults:
         chosen = [FAULTS_BY_NAME[name] for name in options.faults]
         scenario = dataclasses.replace(scenario, run=functools.partial(storm, faults=chosen))
-    encrypt_data = scenario.shape.encrypt_data or options.encrypt_data
-    shape = dataclasses.replace(scenario.shape, spin=options.spin, encrypt_data=encrypt_data)
+    links = options.links or scenario.shape.links
+    shape = dataclasses.replace(scenario.shape, spin=options.spin, links=links)
     scenario = dataclasses.replace(scenario, shape=shape)
     run(scenario, options.build / "bin", options.record, options.seed, options.seconds)
     check_command(options)
@@ -113,10 +114,10 @@ def parser() -> argparse.ArgumentParser:
     add("--scenario", choices=SCENARIOS, default="storm")
     add("--seconds", type=float, default=60, help="start no new round of faults after this")
     add("--faults", nargs="+", choices=FAULTS_BY_NAME, help="a storm of only these instead")
-    # Spinning is off as in a fleet: src/service/daemon.h says why. Most scenarios have plain links,
-    # since only those have direct reads. journal/independent-check.md has runs with both on.
+    # Spinning is off as in a fleet: src/service/daemon.h says why. journal/independent-check.md
+    # has runs with it on.
     add("--spin", default="0", help="for every daemon")
-    add("--encrypt-data", action="store_true", help="for every owner")
+    add("--links", choices=LINK_FLAGS, help="between owners, in place of the scenario's own")
     command(check_command, "record", "--build")
     add = command(show_command, "record")
     add("key")

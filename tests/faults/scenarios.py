@@ -591,7 +591,7 @@ FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)
 SMALL_POOLS = Shape(pool="24MiB")
 FLOOD = Crew("flood", threads=16, pause=0.2)
 RELAYED = Shape(relayed=True)
-ENCRYPTED = Shape(encrypt_data=True)  # As a fleet with credentials is by default.
+PLAIN = Shape(links="plain")
 RACERS = (
     Crew("watcher", threads=2, pause=0.003),
     Crew("overwriter", threads=6, pause=0.15),
@@ -645,8 +645,10 @@ SCENARIOS = {
     ),
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
-    "encrypted-processes": Scenario(tour(process), ENCRYPTED),
-    "encrypted-network": Scenario(tour(network), ENCRYPTED),
+    "plain-processes": Scenario(tour(process), PLAIN),
+    "plain-network": Scenario(tour(network), PLAIN),
+    "tls-processes": Scenario(tour(process), Shape(links="tls")),
+    "tls-network": Scenario(tour(network), Shape(links="tls")),
     "disks": Scenario(tour(disk)),
     "storm": Scenario(storm),
     "storm-r3": Scenario(storm, FIVE_MASTERS),
@@ -682,6 +684,7 @@ SCENARIOS = {
         long_streams, Shape(owners=6, pool="32MiB"), (Crew("streamer", threads=2, pause=0.2),)
     ),
     "direct-reads": Scenario(direct_reads, crews=RESTORERS),
+    "plain-direct-reads": Scenario(direct_reads, PLAIN, RESTORERS),
     "hasty-chains": Scenario(
         hasty_restores,
         Shape(owners=4, pool="256MiB"),

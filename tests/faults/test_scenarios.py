@@ -17,7 +17,8 @@ SHORT = [name for name in SCENARIOS if "storm" not in name] + ["storm"]
 # Its 5,000 readers would starve any other scenario's masters.
 ALONE = ["hot-prefix"]
 # These take longest, so they must not start last.
-TOURS = ["processes", "network", "encrypted-processes", "encrypted-network", "disks"]
+TOURS = [links + tour for links in ("", "plain-", "tls-") for tour in ("processes", "network")]
+TOURS += ["disks"]
 
 
 @pytest.fixture(scope="module")

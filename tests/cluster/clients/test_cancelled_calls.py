@@ -59,8 +59,8 @@ def is_holding(owner, size: int):
 
 @pytest.mark.parametrize(
     ("into_buffers", "links"),
-    [(False, "sealed"), (True, "plain"), (True, "tls")],
-    ids=["views", "directly", "through the pool"],
+    [(False, "sealed"), (True, "sealed"), (True, "plain"), (True, "tls")],
+    ids=["views", "directly", "directly in the clear", "through the pool"],
 )
 def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
     cluster, keys, stopped = halted
@@ -85,7 +85,7 @@ def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
         wait_until(is_holding(each, 0), "the deleted blocks are freed")
 
 
-@pytest.mark.parametrize("links", ["plain"])
+@pytest.mark.parametrize("links", ["sealed", "plain"])
 def test_a_key_that_waits_holds_up_no_second_try_for_another(halted):
     """Bug 226. The holder declines the first try, since its hint is stale."""
     cluster, keys, stopped = halted

@@ -60,7 +60,7 @@ def test_copies_take_no_room_in_the_pool(start_cluster: Start) -> None:
 
 
 def test_cold_copies_do_not_pass_through_the_pool(start_cluster: Start) -> None:
-    cluster = start_cluster(masters=1, owners=2, replicas=1, links="plain")
+    cluster = start_cluster(masters=1, owners=2, replicas=1)
     writer, keys = cluster.connect(1), [f"block {index}" for index in range(32)]
     assert not any(writer.put_many(keys, [payload(key, MIB) for key in keys], timeout=PATIENCE))
     cold = [key for key in keys if cluster.owners[0].name not in writer.where(key).owners]

@@ -14,7 +14,7 @@ from harness import KIB, MIB, PATIENCE, Cluster, metric, spoil, wait_until, work
 BLOCKS = [64 * KIB] * 4
 
 
-@pytest.fixture(scope="module", params=["plain"])
+@pytest.fixture(scope="module", params=["sealed", "plain"])
 def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
     with closing(Cluster(links=request.param)) as shared:
         yield shared

@@ -16,6 +16,7 @@ from faults.inject.owner_disk import OwnerDisk
 from faults.inject.process import Daemon, Process, with_flag
 from faults.inject.sandbox import Unsupported
 from faults.record.tool import PATIENCE, Stuck, Tool, wait_for
+from harness import LINK_FLAGS
 from released import RELEASED_BIN, package_of
 
 ROLES = ("master", "owner", "operator")
@@ -31,7 +32,7 @@ class Shape:
     pool: str = "64MiB"
     relayed: bool = False  # Links to the masters go through a relay, which can delay them.
     spin: str = "0"
-    encrypt_data: bool = False
+    links: str = "sealed"  # Between owners: one of LINK_FLAGS.
     spread_from: int = 0  # With fewer owners, one master leads all shards.
     released: bool = False  # The daemons begin as those of the last release.
     keepers: bool = False  # Without them, each end of an owner is that of its pool.
@@ -250,7 +251,7 @@ class Cluster:
         socket = str(self._scratch / f"{host}.socket")
         argv = self._argv("owner", host)
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
-        argv += ["--drain-timeout", "5s", f"--encrypt-data={self.shape.encrypt_data}".lower()]
+        argv += ["--drain-timeout", "5s", *LINK_FLAGS[self.shape.links].split()]
         address, http = self.network.new_address(host), self.network.new_address(host)
         owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket
