@@ -98,7 +98,8 @@ def against_bare(part: Report) -> str:
     rows = [*part["get"], *(row | {"block": "32 MiB"} for row in part["restore_of_32"])]
     return "; ".join(
         f"{p50['block']} {p50['poolkv_us']:.0f}/{p99['poolkv_us']:.0f}us"
-        f" {p50['poolkv_us'] / p50['bare_us']:.2f}x{p50['bare_us']:.0f}"
+        f" {p50['poolkv_us'] / p50['bare_sealed_us']:.2f}x{p50['bare_sealed_us']:.0f}"
+        f" plain {p50['bare_plain_us']:.0f}"
         for p50, p99 in zip(rows[::2], rows[1::2], strict=True)
     )
 
@@ -114,7 +115,8 @@ def describe_full_rate(report: Report) -> str:
 
 def describe_prefix(report: Report) -> str:
     prefix = report["prefix"]
-    bare = ", ".join("{gb_per_second:.1f} on {streams}".format(**row) for row in prefix["bare"])
+    rates = "{sealed_gb_per_second:.1f} ({plain_gb_per_second:.1f} plain) on {streams}"
+    bare = ", ".join(rates.format(**row) for row in prefix["bare"])
     return f"{prefix['gb_per_second']:.1f} GB/s evicted={prefix['evictions']} bare {bare} streams"
 
 
@@ -187,10 +189,11 @@ def describe_control(report: Report) -> str:
 
 def describe_limits(report: Report) -> str:
     memory = report["memory_gb_per_second"]
-    tcp = {(row["bytes"] >> 10, row["streams"]): row["copy_us"]["p50"] for row in report["tcp"]}
+    times = "{copy_us[p50]:.0f}us, sealed {sealed_us[p50]:.0f}"
+    tcp = {(row["bytes"] >> 10, row["streams"]): times.format(**row) for row in report["tcp"]}
     return (
         " ".join(f"{name} {rates['one_thread']:.1f}" for name, rates in memory.items())
-        + f" GB/s; TCP 256 KiB {tcp[256, 1]:.0f}us, 32 MiB on 4 {tcp[32 << 10, 4]:.0f};"
+        + f" GB/s; TCP 256 KiB {tcp[256, 1]}; 32 MiB on 4 {tcp[32 << 10, 4]};"
         f" wake-up {report['wake_up_us']['after_idling']['p50']:.0f};"
         f" TLS {report['polled_round_trip_us']['tls']['p50']:.0f}"
     )
@@ -212,7 +215,8 @@ CONTROL = {
     "control-ceiling": "control --owners 2000 --masters 1 --duration 4 --load 0.4 0.6 0.8 1",
 }
 
-# Of poolkv alone. "2.50x100" is a p50 of 2.5 times a bare copy's, which took 100 microseconds.
+# Of poolkv alone. "2.50x100" is a p50 of 2.5 times a bare sealed copy's, which took 100
+# microseconds. "plain 60" is the time of a bare copy in the clear.
 OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
     "limits": ("limits --duration 0.2", describe_limits),
     "views": ("remote --only wire --samples 200", against_bare),

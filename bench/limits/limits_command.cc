@@ -18,13 +18,18 @@ void add_tcp(Duration length, Report& report) {
       if (bytes / streams < kLeastBytesOnStream) {
         break;
       }
-      const Histogram times =
-          sample_for(length, [&] { return bare.copy(bytes, streams, Sending::kSendfile); });
+      const auto time = [&](Sending sending) {
+        return sample_for(length, [&] { return bare.copy(bytes, streams, sending); });
+      };
+      const Histogram times = time(Sending::kSendfile);
+      const Histogram sealed = time(Sending::kSealed);
       Report row;
       row.set("bytes", bytes);
       row.set("streams", streams);
       row.set("copy_us", times);
       row.set("gb_per_second", median_gb_per_second(bytes, times));
+      row.set("sealed_us", sealed);
+      row.set("sealed_gb_per_second", median_gb_per_second(bytes, sealed));
       report.add_row("tcp", row);
     }
   }
@@ -54,12 +59,15 @@ std::string memory_text(const Report& report) {
 }
 
 std::string tcp_text(const Report& report) {
-  std::vector<std::vector<std::string>> table{{"TCP on loopback", "p50, µs", "p99, µs", "GB/s"}};
+  std::vector<std::vector<std::string>> table{
+      {"TCP on loopback", "p50, µs", "p99, µs", "GB/s", "sealed: p50", "p99", "GB/s"}};
   for (const Report& row : report.rows("tcp")) {
     const double streams = row.number("streams");
     const std::string name = fmt::format("{} on {} stream{}", size_text(row.number("bytes")),
                                          streams, streams > 1 ? "s" : "");
-    table.push_back(figure_cells(name, row, "", {"copy_us.p50", "copy_us.p99", "gb_per_second"}));
+    table.push_back(figure_cells(name, row, "",
+                                 {"copy_us.p50", "copy_us.p99", "gb_per_second", "sealed_us.p50",
+                                  "sealed_us.p99", "sealed_gb_per_second"}));
   }
   return table_text(table);
 }
@@ -108,7 +116,8 @@ class LimitsCommand final : public Command {
 };
 
 const Registration<LimitsCommand> kLimits(
-    "limits", "What this machine can do at best: copies, checksums, TCP, wake-ups and TLS");
+    "limits",
+    "What this machine can do at best: copies, checksums, plain and sealed TCP, wake-ups and TLS");
 
 }  // namespace
 }  // namespace poolkv::bench

@@ -1,4 +1,4 @@
-add_library(poolkv_bench_bare_tcp STATIC bare_tcp.cc)
+add_library(poolkv_bench_bare_tcp STATIC bare_tcp.cc sealed_end.cc)
 target_link_libraries(poolkv_bench_bare_tcp PUBLIC poolkv_bench_common poolkv_pool poolkv_transfer)
 
 poolkv_bench_command(remote

@@ -54,6 +54,7 @@ std::list<BareWay> ways_to_copy(uint64_t bytes) {
     if (bytes / streams >= kLeastStreamBytes && bytes / streams <= kMostStreamBytes) {
       ways.push_back({streams, Sending::kCopy});
       ways.push_back({streams, Sending::kSendfile});
+      ways.push_back({streams, Sending::kSealed});
     }
   }
   return ways;
@@ -121,21 +122,22 @@ void add_phases(const Case& what, const Timings& timings, Report& report) {
 void add_rows(const Case& what, const Timings& timings, Report& report) {
   for (const auto& [name, fraction] : {std::pair("p50", 0.5), std::pair("p99", 0.99)}) {
     const double wait = timings.poolkv.percentile_us(fraction);
-    const double copy = timings.best_us(Sending::kCopy, fraction);
+    const double sealed = timings.best_us(Sending::kSealed, fraction);
     const double round_trip = timings.round_trip.percentile_us(fraction);
     Report row;
     row.set("block", size_text(what.block_bytes));
     row.set("at", std::string(name));
     row.set("poolkv_us", wait);
-    row.set("bare_us", copy);
-    row.set("streams", timings.best(Sending::kCopy, fraction).streams);
+    row.set("bare_sealed_us", sealed);
+    row.set("streams", timings.best(Sending::kSealed, fraction).streams);
+    row.set("bare_plain_us", timings.best_us(Sending::kCopy, fraction));
     row.set("bare_sendfile_us", timings.best_us(Sending::kSendfile, fraction));
     if (what.blocks == 1) {
       row.set("round_trip_us", round_trip);
-      row.set("goal_us", 1.25 * copy + 3 * round_trip);
+      row.set("goal_us", 1.25 * sealed + 3 * round_trip);
     } else {
       row.set("gb_per_second", ratio(what.bytes(), wait * 1e3));
-      row.set("share_of_bare_rate", ratio(copy, wait));
+      row.set("share_of_bare_rate", ratio(sealed, wait));
     }
     row.set("owners_cpu_us", ratio(timings.owner_seconds * 1e6, what.samples));
     report.add_row(what.blocks == 1 ? "get" : "restore_of_32", row);

@@ -53,6 +53,7 @@ BareTcp::BareTcp()
     : from_(make_cold_pool()),
       into_(make_cold_pool()),
       streams_(several(kMaxStreams, connect_over_tcp)),
+      sealed_ends_(kMaxStreams),
       source_(Child::fork([this] { return be_source(); })) {}
 
 BareTcp::~BareTcp() {
@@ -67,6 +68,7 @@ Duration BareTcp::copy(uint64_t bytes, unsigned streams, Sending sending) {
     receivers_.emplace_back(&BareTcp::receive_when_sent, this, receivers_.size() + 1);
   }
   part_bytes_ = bytes / streams;
+  sending_ = sending;
   parts_left_ = streams;
   if (offset_ + bytes > kPoolBytes) {
     offset_ = 0;
@@ -120,8 +122,8 @@ Result<> BareTcp::be_source() {
   }
   madvise(mapping->bytes().data(), kPoolBytes, MADV_POPULATE_READ);
   std::vector<std::jthread> senders;
-  for (const Connection& stream : streams_) {
-    senders.emplace_back(&BareTcp::send_when_asked, this, stream.source.get(), mapping->bytes());
+  for (unsigned stream = 0; stream < kMaxStreams; ++stream) {
+    senders.emplace_back(&BareTcp::send_when_asked, this, stream, mapping->bytes());
   }
   for (std::byte token{}; receive_all(echo_.source.get(), &token, 1);) {
     send_all(echo_.source.get(), &token, 1);
@@ -129,8 +131,13 @@ Result<> BareTcp::be_source() {
   return {};
 }
 
-void BareTcp::send_when_asked(int socket, ByteSpan pool) {
+void BareTcp::send_when_asked(unsigned stream, ByteSpan pool) {
+  const int socket = streams_[stream].source.get();
   for (Order order; receive_all(socket, &order, sizeof order);) {
+    if (order.sending == Sending::kSealed) {
+      sealed_ends_[stream].send(socket, pool.subspan(order.offset, order.size));
+      continue;
+    }
     if (order.sending == Sending::kCopy) {
       send_all(socket, &pool[order.offset], order.size);
       continue;
@@ -150,7 +157,12 @@ void BareTcp::receive_when_sent(unsigned stream) {
 
 void BareTcp::receive_part(unsigned stream) {
   std::byte* into = into_.mapping.at<std::byte>(offset_ + stream * part_bytes_);
-  POOLKV_CHECK(receive_all(streams_[stream].receiver.get(), into, part_bytes_));
+  const int socket = streams_[stream].receiver.get();
+  if (sending_ == Sending::kSealed) {
+    sealed_ends_[stream].receive(socket, {into, part_bytes_});
+  } else {
+    POOLKV_CHECK(receive_all(socket, into, part_bytes_));
+  }
   --parts_left_;
 }
 

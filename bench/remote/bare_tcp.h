@@ -7,6 +7,7 @@
 
 #include "base/system.h"
 #include "bench/common/process.h"
+#include "bench/remote/sealed_end.h"
 #include "pool/memory.h"
 
 namespace poolkv::bench {
@@ -14,7 +15,8 @@ namespace poolkv::bench {
 // The same memory as an owner's, huge pages included, and much larger than the caches.
 pool::SharedMemory make_cold_pool();
 
-enum class Sending : uint32_t { kCopy, kSendfile };
+// kSealed has the cipher and the chunks of a sealed link, and opens each straight into its place.
+enum class Sending : uint32_t { kCopy, kSendfile, kSealed };
 
 // One thread at a time. It forks, so make it before any thread or client.
 class BareTcp {
@@ -44,18 +46,20 @@ class BareTcp {
 
   static Connection connect_locally();
   Result<> be_source();
-  void send_when_asked(int socket, ByteSpan pool);
+  void send_when_asked(unsigned stream, ByteSpan pool);
   void receive_when_sent(unsigned stream);
   void receive_part(unsigned stream);
 
   pool::SharedMemory from_;
   pool::SharedMemory into_;
   std::vector<Connection> streams_;
+  std::vector<SealedEnd> sealed_ends_;  // Of each stream. The fork makes the source's.
   Connection echo_ = connect_locally();
   Child source_;
 
   std::atomic<uint64_t> offset_ = 0;
   std::atomic<uint64_t> part_bytes_ = 0;
+  std::atomic<Sending> sending_{};
   std::atomic<unsigned> parts_left_ = 0;
   std::vector<std::jthread> receivers_;
 };

@@ -34,13 +34,13 @@ Result<> fill_readers_pool(Testbed& testbed) {
   return {};
 }
 
-double bare_gb_per_second(BareTcp& bare, uint64_t bytes, unsigned streams) {
+double bare_gb_per_second(BareTcp& bare, uint64_t bytes, unsigned streams, Sending sending) {
   const uint64_t piece = std::min(bytes, kBarePieceBytes);
-  bare.copy(piece, streams, Sending::kSendfile);  // It opens the windows.
+  bare.copy(piece, streams, sending);  // It opens the windows.
   Duration taken{};
   uint64_t moved = 0;
   for (; moved < bytes; moved += piece) {
-    taken += bare.copy(piece, streams, Sending::kSendfile);
+    taken += bare.copy(piece, streams, sending);
   }
   return ratio(moved, in_seconds(taken) * 1e9);
 }
@@ -64,7 +64,8 @@ Result<> measure_long_prefix(Testbed& testbed, BareTcp& bare, uint32_t blocks, R
   for (const unsigned streams : {4, 8, 16}) {
     Report row;
     row.set("streams", streams);
-    row.set("gb_per_second", bare_gb_per_second(bare, bytes, streams));
+    row.set("sealed_gb_per_second", bare_gb_per_second(bare, bytes, streams, Sending::kSealed));
+    row.set("plain_gb_per_second", bare_gb_per_second(bare, bytes, streams, Sending::kSendfile));
     report.add_row("prefix.bare", row);
   }
   return {};

@@ -16,7 +16,8 @@ class RemoteCommand : public Command {
               "of 3 MB each; the run takes seven times their memory");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
     flags.add("--spin", &spin_, "for every owner and master, such as 20ms");
-    flags.add("--owner-flag", &owner_flag_, "one more for each owner, such as --encrypt-data");
+    flags.add("--owner-flag", &owner_flag_,
+              "one more for each owner, such as --encrypt-data=false");
   }
 
   Result<Report> run() override {

@@ -87,10 +87,10 @@ def cold_in(copies: Report, full_rate: Report) -> Cold:
     matched = copies["copies_after_match"]["get"][0]
     return Cold(
         small_ms=small["poolkv_us"] / 1e3,
-        small_ratio=small["poolkv_us"] / small["bare_us"],
-        matched_ratio=matched["poolkv_us"] / matched["bare_us"],
+        small_ratio=small["poolkv_us"] / small["bare_sealed_us"],
+        matched_ratio=matched["poolkv_us"] / matched["bare_sealed_us"],
         large_ms=large["poolkv_us"] / 1e3,
-        large_ratio=large["poolkv_us"] / large["bare_us"],
+        large_ratio=large["poolkv_us"] / large["bare_sealed_us"],
         full_rate_p99_ms=max(row["get_p99_us"] for row in full_rate["full_rate"]) / 1e3,
     )
 

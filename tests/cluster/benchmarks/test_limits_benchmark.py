@@ -12,9 +12,10 @@ def test_every_step_of_a_restore_has_its_limit(tmp_path: Path) -> None:
     report = json.loads(path.read_text())
     for step in ("copy", "uncached_copy", "checksum"):
         assert report["memory_gb_per_second"][step]["one_thread"] > 0
-    copies = {(row["bytes"], row["streams"]): row["gb_per_second"] for row in report["tcp"]}
-    assert copies[256 * KIB, 1] > 0
-    assert copies[32 * MIB, 4] > 0
+    for rate in ("gb_per_second", "sealed_gb_per_second"):
+        copies = {(row["bytes"], row["streams"]): row[rate] for row in report["tcp"]}
+        assert copies[256 * KIB, 1] > 0
+        assert copies[32 * MIB, 4] > 0
     assert report["wake_up_us"]["after_idling"]["p50"] > 0
     assert report["polled_round_trip_us"]["tls"]["p50"] > 0
     assert "a polled TLS round trip" in text
