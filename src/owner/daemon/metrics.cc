@@ -201,6 +201,10 @@ void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
   out.counter("transfer_indirect_links_total",
               "Connections encrypted because a proxy or NAT stood between their ends.",
               counters.indirect_links);
+  out.gauge("transfer_spool_bytes", "Memory from which sealed values are sent.",
+            counters.spool_bytes);
+  out.counter("transfer_spool_misses_total", "Sealed chunks that were copied, since it was full.",
+              counters.spool_misses);
 }
 
 }  // namespace poolkv::owner

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/uncached_copy.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -32,26 +33,31 @@ Nonce nonce_for(const SealKey& key, uint64_t number) {
   return nonce;
 }
 
-// A value's bytes are in no cache, and the processor's own prefetch stops at the end of each page.
-void prefetch(ByteSpan bytes, size_t from, size_t size) {
-  constexpr size_t kLineBytes = 64;
-  for (size_t at = from; at < std::min(from + size, bytes.size()); at += kLineBytes) {
-    __builtin_prefetch(&bytes[at]);
-  }
-}
-
 }  // namespace
 
-void seal(const SealKey& key, uint64_t number, ByteSpan about, ByteSpan plain, std::byte* to) {
+void seal(const SealKey& key, uint64_t number, ByteSpan about, ByteSpan plain, std::byte* to,
+          Stores stores) {
   constexpr size_t kStepBytes = kKiB;
   constexpr size_t kBytesAhead = 4 * kKiB;
   aegis128x4_state state;
   aegis128x4_state_init(&state, octets(about.data()), about.size(), nonce_for(key, number).data(),
                         octets(key.data()));
+  alignas(kCacheLineBytes) std::array<std::byte, kStepBytes> stack;
   for (size_t at = 0; at < plain.size(); at += kStepBytes) {
-    prefetch(plain, at + kBytesAhead, kStepBytes);
-    aegis128x4_state_encrypt_update(&state, octets(to + at), octets(&plain[at]),
-                                    std::min(plain.size() - at, kStepBytes));
+    const size_t size = std::min(plain.size() - at, kStepBytes);
+    const bool is_uncached = stores == Stores::kUncached && size == kStepBytes;
+    // A value's bytes are in no cache, and the processor's own prefetch stops at each page's end.
+    if (at + kBytesAhead + kStepBytes <= plain.size()) {
+      prefetch_lines(&plain[at + kBytesAhead], kStepBytes / kCacheLineBytes);
+    }
+    aegis128x4_state_encrypt_update(&state, octets(is_uncached ? stack.data() : to + at),
+                                    octets(&plain[at]), size);
+    if (is_uncached) {
+      store_lines_uncached(stack, to + at);
+    }
+  }
+  if (stores == Stores::kUncached) {
+    end_uncached_stores();
   }
   aegis128x4_state_encrypt_final(&state, octets(to + plain.size()), kSealTagBytes);
 }

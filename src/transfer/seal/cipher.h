@@ -13,9 +13,13 @@ using SealKey = std::array<std::byte, 32>;
 
 inline constexpr size_t kSealTagBytes = 16;
 
+// The second is for ciphertext that this core will not read again, to a target that begins a line.
+enum class Stores { kCached, kUncached };
+
 // Writes the ciphertext of `plain` to `to`, and then its tag. The tag also covers `about`, which
 // the receiver must know by itself. A number must never be used twice with one key.
-void seal(const SealKey& key, uint64_t number, ByteSpan about, ByteSpan plain, std::byte* to);
+void seal(const SealKey& key, uint64_t number, ByteSpan about, ByteSpan plain, std::byte* to,
+          Stores stores = Stores::kCached);
 
 // Writes the plaintext to `to`, which may be where `sealed` begins. For a forgery it returns false,
 // and leaves zeros there.

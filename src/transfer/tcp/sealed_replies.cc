@@ -12,6 +12,7 @@ static_assert(kMaxSealedChunkBytes + kMostChunkOverhead <= ChunkBuffer::kBytes);
 }  // namespace
 
 void SealedReplies::take(Bytes& frames) {
+  POOLKV_CHECK(spooled_.bytes.empty());
   const size_t size =
       mac_.sign(std::span(frames).first(std::min(frames.size(), ChunkBuffer::kBytes - end_)));
   if (size > 0) {
@@ -22,23 +23,32 @@ void SealedReplies::take(Bytes& frames) {
 }
 
 bool SealedReplies::has_room_for_chunk(size_t size) const {
-  return end_ + size + kMostChunkOverhead <= ChunkBuffer::kBytes;
+  return spooled_.bytes.empty() && end_ + size + kMostChunkOverhead <= ChunkBuffer::kBytes;
 }
 
 void SealedReplies::take_chunk(Bytes& header, const ChunkPlace& place, ByteSpan plain,
-                               protocol::LoanId loan) {
+                               protocol::LoanId loan, const std::optional<PoolRange>& slot) {
+  POOLKV_CHECK(has_room_for_chunk(plain.size()));
   take(header);
-  POOLKV_CHECK(header.empty() && end_ + plain.size() + kSealTagBytes <= ChunkBuffer::kBytes);
-  POOLKV_CHECK(mac_.frames() > number_);  // No nonce is used twice.
+  POOLKV_CHECK(header.empty() && mac_.frames() > number_);  // No nonce is used twice.
   number_ = mac_.frames();
   if (std::exchange(loan_, loan) != loan) {
     key_ = key_of_loan(secret_, loan);
   }
-  seal(key_, number_, place.bytes(), plain, &buffer_.bytes()[end_]);
-  end_ += plain.size() + kSealTagBytes;
+  if (slot) {
+    spooled_ = slot->slice(0, plain.size() + kSealTagBytes);
+    seal(key_, number_, place.bytes(), plain, spooled_.bytes.data(), Stores::kUncached);
+  } else {
+    seal(key_, number_, place.bytes(), plain, &buffer_.bytes()[end_]);
+    end_ += plain.size() + kSealTagBytes;
+  }
 }
 
 void SealedReplies::sent(size_t count) {
+  if (end_ == 0) {
+    spooled_ = spooled_.slice(count, spooled_.bytes.size() - count);
+    return;
+  }
   begin_ += count;
   if (begin_ == end_) {
     begin_ = end_ = 0;

@@ -43,7 +43,7 @@ struct TcpOptions {
   Duration spin{};  // How long the threads for small reads poll before they sleep.
 };
 
-// Totals since the start, except for `connections`.
+// Totals since the start, except for `connections` and `spool_bytes`.
 struct TcpCounters {
   uint64_t connections = 0;
   uint64_t connections_opened = 0;
@@ -53,6 +53,8 @@ struct TcpCounters {
   uint64_t rationed_pieces = 0;  // Asked for while small reads had imposed a limit.
   uint64_t protocol_errors = 0;  // Links closed for what they sent.
   uint64_t indirect_links = 0;   // Encrypted only because something stood between their ends.
+  uint64_t spool_bytes = 0;
+  uint64_t spool_misses = 0;  // Long sealed chunks that found no slot there.
 };
 
 class TcpTransport : public Transport {
