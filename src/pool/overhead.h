@@ -26,18 +26,20 @@ constexpr uint64_t mirror_allowance(uint64_t pool_bytes, uint64_t copies, uint64
          disk_rows * kBytesPerDiskRow;
 }
 
+inline constexpr uint64_t kMostSpoolBytes = 64 * kMiB;  // See transfer/tcp/spool.h.
+
 constexpr uint64_t overhead(uint64_t pool_bytes) {
   const uint64_t page_tables = pool_bytes / 256;
   const uint64_t slots = slot_limit(pool_bytes);
   return page_tables + slots * kRecordBytesPerSlot + mirror_allowance(pool_bytes, slots, 0) +
-         workers_allowance(pool_bytes);
+         workers_allowance(pool_bytes) + kMostSpoolBytes;
 }
 
-// The Helm chart allows a sixteenth and 1 GiB, and accepts no limit below an 18th and 768 MiB. The
+// The Helm chart allows a sixteenth and 1 GiB, and accepts no limit below an 18th and 832 MiB. The
 // program itself needs some of either.
 constexpr bool fits_the_chart(uint64_t pool_bytes) {
   return overhead(pool_bytes) + 256 * kMiB <= pool_bytes / 16 + kGiB &&
-         overhead(pool_bytes) + 64 * kMiB <= pool_bytes / 18 + 768 * kMiB;
+         overhead(pool_bytes) + 64 * kMiB <= pool_bytes / 18 + 832 * kMiB;
 }
 static_assert(fits_the_chart(kMiB) && fits_the_chart(kGiB) && fits_the_chart(8 * kGiB) &&
               fits_the_chart(64 * kGiB) && fits_the_chart(8192 * kGiB));

@@ -46,10 +46,11 @@ def add_credentials(api, namespace, folder, *roles):
         ("image.repository=", "run `make image`"),
         ("owners.pool=64GB", "such as 64Gi"),
         ("owners.pool=64", "such as 64Gi"),
-        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 69944Mi"),
-        ("owners.pool=64Gi,owners.memoryLimit=68Gi", "give at least"),  # An owner needs 69,642 MiB.
-        ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,742.
+        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 70008Mi"),
+        ("owners.pool=64Gi,owners.memoryLimit=68Gi", "give at least"),  # An owner needs 69,706 MiB.
+        ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,806.
         ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
+        ("owners.dataCipher=gcm", "dataCipher"),
         ("owners.socketFolder=/run", "such as /run/poolkv"),
         ("owners.disk.size=1TB", "owners.disk.size is 1TB"),
         ("owners.disk.size=1Ti,owners.disk.folder=/mnt", "such as /mnt/ssd/poolkv"),
@@ -166,3 +167,8 @@ def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api)
 
 def test_the_workflow_is_well_formed():
     shell(TOOLS / "actionlint", *ROOT.glob(".github/workflows/*.yml"))
+
+
+def test_owners_keep_values_in_tls_only_if_that_is_chosen(api):
+    assert "--data-cipher" not in json.dumps(render(api))  # An earlier image would refuse it.
+    assert "--data-cipher=tls" in json.dumps(render(api, "--set=owners.dataCipher=tls"))

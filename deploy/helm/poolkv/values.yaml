@@ -55,6 +55,9 @@ owners:
                    # and a 512th of the disk.
   cpu: 2           # A request, with no limit.
   socketFolder: /run/poolkv  # On the node. Engines' pods mount it.
+  # With tls, values stay in TLS, whose AES-GCM is an approved cipher. Not the default, since that halves
+  # the bytes that a core moves. Choose it where a rule demands such a cipher. See journal/sealing.md.
+  dataCipher: aegis
   # If true, values bypass the pods' network; that gain was not measured. Off, since it opens ports
   # 7200 and 9200 on every node. Turn it on if the pods' network is slower than the nodes'. See
   # journal/installing.md.

@@ -98,6 +98,19 @@ TEST_F(IntruderTest, SeesOnlyCiphertextIfItPassesCallsOnToTheRightOwner) {
   EXPECT_EQ(caller_.counters().indirect_links, 1);
 }
 
+TEST_F(IntruderTest, NorDoesItSeeANoteOrTheKeyThatIsAskedFor) {
+  relay_.emplace(live_.peer().address);
+  const Peer hidden{live_.peer().incarnation, relay_->port().address};
+  protocol::Value value = live_.store(1000);
+  value.key = *decode<Digest>(as_bytes("a prompt's block"));
+  caller_.post(hidden, as_bytes("a secret"));
+  ASSERT_EQ(caller_.result_of(caller_.pull(hidden, value, Urgency::kSave)), PullResult::kComplete);
+
+  EXPECT_EQ(live_.state().notes.size(), 1);
+  EXPECT_FALSE(relay_->has_seen(as_bytes("a secret")));
+  EXPECT_FALSE(relay_->has_seen(encode(value.key)));
+}
+
 TEST_F(IntruderTest, IsNotSuspectedWhereAnOwnerListensOnEveryAddress) {
   for (const std::string wildcard : {"0.0.0.0:0", "[::]:0"}) {
     if (!net::listen_on(*net::parse_address(wildcard))) {

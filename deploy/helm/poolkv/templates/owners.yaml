@@ -56,6 +56,9 @@ spec:
             - --socket-group=poolkv
             - --pool={{ $pool }}MiB
             - --drain-timeout={{ $owners.drainSeconds }}s
+            {{- if eq (toString $owners.dataCipher) "tls" }}
+            - --data-cipher=tls
+            {{- end }}
             {{- if $hasDisk }}
             - --disk=/var/cache/poolkv
             - --disk-size={{ include "poolkv.mebibytes" (list "owners.disk.size" $owners.disk.size) }}MiB

@@ -1,0 +1,258 @@
+"""Sealed data links: what a relay that changes them achieves, and who is lent them."""
+
+import os
+import socket
+import struct
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+from typing import BinaryIO, NamedTuple
+
+import pytest
+
+import poolkv
+from direct_reads import RemoteReader, direct_counts
+from harness import (
+    BIN,
+    KIB,
+    MIB,
+    PATIENCE,
+    Cluster,
+    Node,
+    free_port,
+    metric,
+    payload,
+    pool_files,
+    put_eventually,
+    read,
+    wait_until,
+)
+from reboots import Start, roll
+from released import RELEASED_BIN, with_client
+
+CHUNK, TAG = 256 * KIB, 16
+
+
+class Chunk(NamedTuple):
+    header: bytes
+    body: bytes
+
+    def whole(self) -> bytes:
+        return self.header + self.body
+
+
+def flip_last_byte(chunk: Chunk) -> bytes:
+    """All the bytes before it would open as they were."""
+    wire = bytearray(chunk.whole())
+    wire[-TAG - 1] ^= 1
+    return bytes(wire)
+
+
+# What is passed on in place of a value's two chunks.
+Tampering = Callable[[Chunk, Chunk], bytes]
+TAMPERINGS: dict[str, Tampering] = {
+    "forged": lambda first, second: first.whole() + flip_last_byte(second),
+    "replayed": lambda first, second: first.whole() + second.header + first.body,
+    "replayed with its header": lambda first, _: first.whole() * 2,
+    "reordered": lambda first, second: first.header + second.body + second.header + first.body,
+    "reordered with their headers": lambda first, second: second.whole() + first.whole(),
+    "cut": lambda first, second: first.whole()[:-1] + second.whole(),
+}
+
+
+def replies_of(source: BinaryIO) -> Iterator[bytes | Chunk]:
+    """TLS's records at first, and then the frames of src/transfer/tcp/wire.h."""
+    while (start := source.read(5)) and 20 <= start[0] <= 23 and start[1:3] == b"\3\3":
+        yield start + source.read(int.from_bytes(start[3:], "big"))
+    while len(header := start + source.read(12 - len(start))) == 12:
+        header += source.read(int.from_bytes(header[8:], "little"))
+        kind, size = struct.unpack_from("<II", header, 20)
+        yield header if kind != 0 else Chunk(header, source.read(size + TAG))
+        start = b""
+
+
+class Relay:
+    """Stands before an owner's port, and changes the pairs of whole chunks that leave it."""
+
+    def __init__(self, owner: Node) -> None:
+        self.tampering: Tampering | None = None
+        self.changed_links: list[threading.Event] = []  # Each is set once its dialer has hung up.
+        host, port = owner.address.split(":")
+        self._owner = host, int(port)
+        self.address = f"127.0.0.1:{(own_port := free_port())}"
+        self._port = socket.create_server(("127.0.0.1", own_port))
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def close(self) -> None:
+        self._port.shutdown(socket.SHUT_RDWR)
+        self._port.close()
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                dialer = self._port.accept()[0]
+                threading.Thread(target=self._carry, args=(dialer,), daemon=True).start()
+
+    def _carry(self, dialer: socket.socket) -> None:
+        hung_up = threading.Event()
+        with suppress(OSError), dialer, socket.create_connection(self._owner) as source:
+            ends = source, dialer, hung_up
+            threading.Thread(target=self._carry_replies, args=ends, daemon=True).start()
+            with suppress(OSError):
+                while requests := dialer.recv(64 * KIB):
+                    source.sendall(requests)
+            hung_up.set()
+            source.shutdown(socket.SHUT_RDWR)
+
+    def _carry_replies(
+        self, source: socket.socket, dialer: socket.socket, hung_up: threading.Event
+    ) -> None:
+        first = None
+        with suppress(OSError, struct.error), source.makefile("rb") as stream:
+            for reply in replies_of(stream):
+                if isinstance(reply, bytes):
+                    dialer.sendall(reply)
+                elif not (tampering := self.tampering) or len(reply.body) != CHUNK + TAG:
+                    dialer.sendall(reply.whole())
+                elif first is None:
+                    first = reply
+                else:
+                    self.changed_links.append(hung_up)
+                    dialer.sendall(tampering(first, reply))
+                    first = None
+
+    def await_hang_ups(self) -> None:
+        assert self.changed_links
+        assert all(link.wait(PATIENCE) for link in self.changed_links)
+
+
+def behind_a_relay(cluster: Cluster) -> Relay:
+    """For the first owner."""
+    hidden = cluster.owners[0]
+    relay = Relay(hidden)
+    hidden.restart([*hidden.argv, "--advertise", relay.address])
+    wait_until(hidden.is_ready, "it has joined")
+    return relay
+
+
+def is_in_pool(owner: Node, secret: bytes) -> bool:
+    files = pool_files(owner)
+    assert files
+    return any(secret in file.read_bytes() for file in files)
+
+
+@pytest.mark.parametrize("how", TAMPERINGS)
+def test_a_changed_chunk_ends_the_link_and_reaches_no_worker(
+    start_cluster: Start, how: str
+) -> None:
+    cluster = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32)
+    with closing(behind_a_relay(cluster)) as relay:
+        reader = RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1))
+
+        # A holder that is kept from its core sends the read through the pool instead.
+        def a_worker_has_refused_it() -> bool:
+            reader.open_links([2 * CHUNK])
+            [(key, value)] = reader.save_elsewhere([2 * CHUNK]).items()
+            buffer, before = bytearray(len(value)), reader.counts()
+            relay.tampering = TAMPERINGS[how]
+            [outcome] = reader.store.get_many_into([key], [buffer], timeout=2)
+            assert isinstance(outcome, poolkv.Retry)
+            assert buffer in (bytes(len(value)), value[:CHUNK] + bytes(CHUNK))
+            assert not is_in_pool(reader.owner, value[CHUNK : CHUNK + 16])
+            relay.await_hang_ups()
+            relay.tampering = None
+            assert read(reader.store, key) == value
+            return (reader.counts() - before)["broken"] > 0
+
+        wait_until(a_worker_has_refused_it, "it has come on a lent link")
+
+
+@pytest.mark.parametrize("how", TAMPERINGS)
+def test_nor_does_it_reach_a_pool_or_count_as_a_copy(start_cluster: Start, how: str) -> None:
+    cluster = start_cluster(masters=1, owners=2, pool_mib=32)
+    value, receiver = os.urandom(2 * CHUNK), cluster.owners[1]
+    with closing(behind_a_relay(cluster)) as relay:
+        writer = cluster.connect(0)
+        put_eventually(writer, "short", b"so the two have met")
+        relay.tampering = TAMPERINGS[how]
+        with pytest.raises(poolkv.Refused):
+            writer.put("key", value, timeout=2)
+
+        relay.await_hang_ups()
+        assert metric(receiver, "protocol_errors_total", "transfer") > 0
+        assert not is_in_pool(receiver, value[CHUNK : CHUNK + 16])
+        relay.tampering = None
+        put_eventually(writer, "key", value)
+        assert is_in_pool(receiver, value[CHUNK : CHUNK + 16])
+
+
+def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -> None:
+    """Bug 904."""
+    cluster = start_cluster(masters=1, owners=3, pool_mib=64)
+    stores, values = cluster.connect_to_all(), {}
+    for number in range(60):
+        with suppress(poolkv.Refused):
+            value = payload(number, 2 * MIB)
+            stores[number % 3].put(f"pin {number}", value, pin=True, timeout=1)
+            values[f"pin {number}"] = value
+    assert len(values) >= 24
+
+    for store in stores:
+        buffers = [bytearray(2 * MIB) for _ in values]
+        assert store.get_many_into(values, buffers, timeout=PATIENCE) == [2 * MIB] * len(values)
+        assert buffers == list(values.values())
+
+
+READS_INTO_A_BUFFER = """
+import poolkv, sys
+buffer = bytearray(int(sys.argv[3]))
+poolkv.connect(sys.argv[1], timeout=60).restore_into([sys.argv[2]], [buffer], timeout=60)
+sys.stdout.buffer.write(buffer)
+"""
+
+
+def test_a_worker_of_the_last_release_reads_through_the_pool(start_cluster: Start) -> None:
+    cluster = start_cluster(masters=1, owners=2, replicas=1)
+    reader = RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1))
+    reader.open_links([CHUNK])
+    before = reader.counts()
+
+    for key, value in reader.save_elsewhere([CHUNK] * 3).items():
+        command = sys.executable, "-c", READS_INTO_A_BUFFER, reader.owner.socket, key, str(CHUNK)
+        assert subprocess.check_output(command, env=with_client("0.3"), timeout=PATIENCE) == value
+    assert (reader.counts() - before)["looked_up"] == 0
+    reader.open_links([CHUNK])
+
+
+def reads_without_a_loan(cluster: Cluster, writer: int, owner: int) -> bool:
+    store = cluster.connect(owner)
+    reader = RemoteReader(cluster.connect(writer), cluster.owners[owner], store)
+    for _ in range(5):
+        values = reader.save_elsewhere([CHUNK, 3 * CHUNK + 1])
+        assert reader.restore(values) == values
+    return direct_counts(reader.owner.fetch("/metrics"))["looked_up"] == 0
+
+
+def test_links_are_lent_once_an_upgrade_is_finished(start_cluster: Start) -> None:
+    cluster = start_cluster(masters=1, owners=2, replicas=1, programs=RELEASED_BIN)
+    newer = cluster.owners[0]
+    newer.restart([str(BIN / "poolkv-owner"), *newer.argv[1:]])
+    cluster.tool("wait", newer.name)
+    assert reads_without_a_loan(cluster, 0, 1)
+    assert reads_without_a_loan(cluster, 1, 0)
+
+    roll(cluster, BIN)
+    assert reads_without_a_loan(cluster, 0, 1)
+    cluster.tool("upgrade", "finish")
+    RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1)).open_links([CHUNK])
+
+
+def test_one_owner_that_asks_for_tls_keeps_its_links_in_it(start_cluster: Start) -> None:
+    cluster = start_cluster(masters=1, owners=2, replicas=1)
+    strict = cluster.owners[0]
+    strict.restart([*strict.argv, "--data-cipher", "tls"])
+    cluster.tool("wait", strict.name)
+    assert reads_without_a_loan(cluster, 0, 1)
+    assert reads_without_a_loan(cluster, 1, 0)
