@@ -256,6 +256,7 @@ Safeguard named(std::string_view name) {
       {"mirrors-miss-is-inexact", Safeguard::kMirrorsMissIsInexact},
       {"fresh-mirror-answer", Safeguard::kFreshMirrorAnswer},
       {"probe-quiet-masters", Safeguard::kProbeQuietMasters},
+      {"give-up-without-quorum", Safeguard::kGiveUpWithoutQuorum},
       {"fresh-quorum", Safeguard::kFreshQuorum},
   };
   POOLKV_CHECK(safeguards.contains(name));

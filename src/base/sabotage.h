@@ -272,15 +272,16 @@ enum class Safeguard {
   kResumeFromSettled,        // A mirror resumes from before every unsettled key,
   kResumeOnlySameLog,        // and only in the history that it has followed.
   // Quorum reads.
-  kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
-  kAbstainUnsettled,   // while the key has a tombstone,
-  kAbstainBelowFloor,  // and until it has applied its floor.
-  kApplyFirst,         // It applies what it knows to be committed before it sends anything.
-  kQuorumMajority,     // It takes a majority,
-  kQuorumMembers,      // of answers that name the same voters,
-  kQuorumRuns,         // and the same processes under their names,
-  kQuorumTerm,         // and have applied something of the latest term that the owner knows.
-  kFreshQuorum,        // A get takes only answers that were asked for after it began.
+  kGiveUpWithoutQuorum,  // No call whose caller can recompute waits for masters that are gone.
+  kAbstainUnapplied,     // A replica abstains while an entry that it has not applied names the key,
+  kAbstainUnsettled,     // while the key has a tombstone,
+  kAbstainBelowFloor,    // and until it has applied its floor.
+  kApplyFirst,           // It applies what it knows to be committed before it sends anything.
+  kQuorumMajority,       // It takes a majority,
+  kQuorumMembers,        // of answers that name the same voters,
+  kQuorumRuns,           // and the same processes under their names,
+  kQuorumTerm,           // and have applied something of the latest term that the owner knows.
+  kFreshQuorum,          // A get takes only answers that were asked for after it began.
 };
 
 #ifdef POOLKV_SABOTAGE

@@ -53,10 +53,10 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards compare-old-copies withhold-old-values)
   list(APPEND tests OldValues.AreLost* OldValues.AreServedOnly*)
   list(APPEND safeguards miss-needs-whole-lineup miss-needs-one-lineup mirrors-miss-is-inexact
-                         ask-mirrors-under-lease probe-quiet-masters)
+                         ask-mirrors-under-lease probe-quiet-masters give-up-without-quorum)
   list(APPEND tests MirrorReadsTest.AMissNeedsTheWhole* MirrorReadsTest.AMissNeedsTheLineup*
                     MirrorReadsTest.AMissIsNo* MirrorReadsTest.AnOwnerWithout*
-                    MirrorReadsTest.ALeaderThatStops*)
+                    MirrorReadsTest.ALeaderThatStops* MirrorReadsTest.AnOwnerGivesUp*)
   list(APPEND safeguards withhold-leases)
   list(APPEND tests BorrowedBudgets.*)
   list(APPEND safeguards evict-for-copies)

@@ -41,10 +41,8 @@ class MirrorReadsTest : public testing::Test {
   };
 
   MirrorReadsTest() {
-    constexpr protocol::FleetId kFleet{7};
     links_.on_link_up(kLeader, {"m", "address"}, kNewestFormat);
-    links_.on_check_in_reply(kLeader,
-                             {kFleet, true, kFleet, LogIndex{1}, {{.address = "address"}}});
+    check_in();
     EXPECT_TRUE(links_.fleet_selector().choose(state_.now));
     for (const GroupId shard : {kShard, kOtherShard}) {
       links_.on_leading(kLeader, {shard, Term{2}});
@@ -55,6 +53,12 @@ class MirrorReadsTest : public testing::Test {
   }
 
   static protocol::Present present(const Digest& key = kKey) { return {.value = {key}}; }
+
+  void check_in() {
+    constexpr protocol::FleetId kFleet{7};
+    links_.on_check_in_reply(kLeader,
+                             {kFleet, true, kFleet, LogIndex{1}, {{.address = "address"}}});
+  }
 
   void line_up(GroupId shard, std::initializer_list<uint32_t> owners) {
     protocol::Lineup lineup{kVersion};
@@ -253,6 +257,19 @@ TEST_F(MirrorReadsTest, ALeaderThatStopsIsFoundOutWithoutALookup) {
   EXPECT_TRUE(links_.is_prompt(kShard));
   wait_for_a_put(/*is_leader_heard=*/false);
   EXPECT_FALSE(links_.is_prompt(kShard));
+}
+
+TEST_F(MirrorReadsTest, AnOwnerGivesUpOnlyOnceItHasAskedTheMastersInVain) {
+  state_.now += 1min;
+  links_.renew(/*all=*/true);
+  EXPECT_FALSE(links_.lacks_quorum(kShard));
+  for (int renewal = 0; renewal < 5; ++renewal) {
+    state_.now += protocol::kRenewalInterval;
+    links_.renew(/*all=*/true);
+  }
+  EXPECT_TRUE(links_.lacks_quorum(kShard));
+  check_in();
+  EXPECT_FALSE(links_.lacks_quorum(kShard));
 }
 
 }  // namespace

@@ -146,11 +146,14 @@ std::vector<MasterId> FleetSelector::disks_heard(const Link& asker, Time now) co
   return disks;
 }
 
+size_t FleetSelector::masters_heard_after(Time time) const {
+  return std::ranges::count_if(links_, [&](const auto& entry) {
+    return entry.second.said.fleet == own_.fleet && entry.second.heard > time;
+  });
+}
+
 bool FleetSelector::is_orphaned(Time now) const {
-  return has_chosen() && std::ranges::none_of(links_, [&](const auto& entry) {
-           const Link& link = entry.second;
-           return link.said.fleet == own_.fleet && now - link.heard < kMasterGoneAfter;
-         });
+  return has_chosen() && masters_heard_after(now - kMasterGoneAfter) == 0;
 }
 
 std::vector<LinkId> FleetSelector::foreign_links() const {

@@ -63,7 +63,8 @@ class FleetSelector {
   // Whether the root's leader answers at one of those addresses, and so can tell of the next
   // change.
   bool has_found_root() const;
-  bool is_orphaned(Time now) const;  // It has heard no master of its fleet for a while.
+  size_t masters_heard_after(Time time) const;  // Of its own fleet.
+  bool is_orphaned(Time now) const;             // It has heard no master of its fleet for a while.
 
   // Whether it leads to a master of the fleet, at that master's address. Any other link only brings
   // news of the masters, so a master that is reached in two ways serves over one.

@@ -118,6 +118,10 @@ class MasterLinks {
   bool is_prompt(GroupId shard) const;
   // Whether no shard is prompt, though one was so lately that an election may be under way.
   bool are_all_failing_over() const;
+  // Whether too few masters for any shard's quorum have answered for two seconds. Calls whose
+  // callers can recompute then give up at once, unless the shard's leader can be asked.
+  bool lacks_quorum() const;
+  bool lacks_quorum(GroupId shard) const { return !can_ask(shard) && lacks_quorum(); }
   // Since when the shard has had no leader that answers. Empty if it has one.
   std::optional<Time> leaderless_since(GroupId shard) const;
   std::vector<LinkId> all() const;
@@ -175,6 +179,7 @@ class MasterLinks {
   void ask_who_leads();
   void check_in(LinkId link);
   void note_leaders();
+  bool hears_too_few() const;
   void count(GroupId shard, const Request& request);
   Time next_frames();
   void start_epoch(GroupId shard, bool has_later_term = false, bool keeps_lease = false);
@@ -195,6 +200,8 @@ class MasterLinks {
   SuspectDisks suspect_disks_;
   MasterRuns runs_;
   bool holds_check_ins_ = false;
+  // In a row. They are counted and not timed, so that an owner that was paused asks first.
+  int renewals_without_quorum_ = 0;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;
 };

@@ -36,6 +36,7 @@ class ShardWrites {
   bool is_failing_over(const Digest& key) const;
   // Whether it has had no lease for longer than a change of leader explains.
   bool is_long_cut_off(const Digest& key) const;
+  bool lacks_quorum() const { return links_.lacks_quorum(); }
 
   void on_decided(GroupId id, const protocol::Decided& decided);
   void on_cut_off(GroupId id);
