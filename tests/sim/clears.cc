@@ -80,8 +80,7 @@ void Simulation::remove_the_tenant() {
 }
 
 void Worker::clear(Duration timeout) {
-  std::vector<Digest> keys = keys_.hot;
-  keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());
+  std::vector<Digest> keys = keys_.all();
   std::erase_if(keys, [&](const Digest& key) { return cluster_.namespace_of(key) != namespace_; });
   cluster_.oracle.begin_clear(namespace_);
   call(protocol::Clear{{}, owner_.clock() + timeout},

@@ -290,6 +290,9 @@ void MasterProcess::on_start() {
   master_.emplace(name(), id_, secret, *node_, static_cast<master::Host&>(*this), threading,
                   world_.random.next());
   master_->set_spread_from(cluster_.spread_from);
+  // Small enough that tables load in several pages, and that some mirrors cannot resume.
+  master_->set_feed_sizes(
+      {.page = size_t{2} << world_.random.below(6), .ring = size_t{4} << world_.random.below(10)});
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
   threads_ = {&*consensus_thread_};
   for (size_t writer = 0; writer < threading.writers; ++writer) {

@@ -57,6 +57,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   const std::set<Digest>& lost_keys() const { return lost_keys_; }
 
   void dial(MasterProcess& master);
+  void break_link_to(const MasterProcess& master);
 
   Keeper& keeper() { return keeper_; }
   // As `--fresh` does: the next run has an empty pool and disk, and has seen nothing.

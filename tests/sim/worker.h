@@ -10,6 +10,12 @@ class Worker {
   struct Keys {
     std::vector<Digest> hot;   // Overwritten and deleted all the time, and sometimes pinned.
     std::vector<Digest> cold;  // Several times what the pools hold.
+
+    std::vector<Digest> all() const {
+      std::vector<Digest> keys = hot;
+      keys.insert(keys.end(), cold.begin(), cold.end());
+      return keys;
+    }
   };
 
   Worker(Cluster& cluster, OwnerProcess& owner, const Keys& keys)
@@ -34,6 +40,8 @@ class Worker {
 
   void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout,
             protocol::Direct direct = protocol::Direct::kNo);
+  // An inexact one, as an engine makes. It succeeds only if all of the chain is found.
+  void match(const std::vector<Digest>& chain, Duration timeout);
   // In rounds, each of which begins where the last one ended. It succeeds only with every block.
   void stream(std::vector<Digest> chain, Duration timeout);
   // Only the keys of the first one's namespace.
