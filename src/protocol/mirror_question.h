@@ -12,8 +12,7 @@ enum class QuestionId : uint64_t {};
 
 inline constexpr size_t kMaxQuestionKeys = 1024;
 
-// The keys may be of any shards that the reader takes the receiver to mirror. A question without
-// keys only asks for a sign of life.
+// The keys may be of any shards that the reader takes the receiver to mirror.
 struct AskMirror {
   Incarnation sender{};
   QuestionId id{};

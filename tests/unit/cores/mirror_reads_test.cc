@@ -207,7 +207,7 @@ TEST_F(MirrorReadsTest, ALateAnswerStillCounts) {
   EXPECT_EQ(heard(), "A0");
 }
 
-TEST_F(MirrorReadsTest, ASilentMirrorIsNotAwaitedAndSoonOnlyPinged) {
+TEST_F(MirrorReadsTest, ASilentMirrorIsNotAwaitedAndSoonAskedSeldom) {
   ask();
   answer(3, {present()});
   pass(kLate);
@@ -219,7 +219,7 @@ TEST_F(MirrorReadsTest, ASilentMirrorIsNotAwaitedAndSoonOnlyPinged) {
   pass(200ms);
   ask();
   const protocol::AskMirror ping = asked_.at(2);
-  EXPECT_TRUE(ping.keys.empty());
+  EXPECT_FALSE(ping.keys.empty() || ping.tells_holders);
   ask();
   EXPECT_FALSE(asked_.contains(2));
   reads_.on_answer({Incarnation{2}, ping.id});

@@ -112,7 +112,8 @@ MirrorReads::Drafts MirrorReads::draft_questions(Inquiry& inquiry) {
   return drafts;
 }
 
-// One that has long been silent is only asked for a sign of life.
+// One that has long been silent gets a question only now and then. That has keys, since the silence
+// may be old news to a host that seldom reads.
 bool MirrorReads::is_worth_asking(Incarnation mirror) {
   const auto found = silences_.find(mirror);
   if (found == silences_.end() || state_.now < found->second.since + kLongSilence) {
@@ -120,7 +121,7 @@ bool MirrorReads::is_worth_asking(Incarnation mirror) {
   }
   if (Time& last_asked = found->second.last_asked; state_.now >= last_asked + kPingInterval) {
     last_asked = state_.now;
-    hooks_.post(mirror, {state_.self});
+    return true;
   }
   return false;
 }
