@@ -111,6 +111,14 @@ TEST_F(IntruderTest, NorDoesItSeeANoteOrTheKeyThatIsAskedFor) {
   EXPECT_FALSE(relay_->has_seen(encode(value.key)));
 }
 
+TEST_F(IntruderTest, SeesNeitherAQuestionNorItsAnswer) {
+  relay_.emplace(live_.peer().address);
+  caller_.set_format(kNewestFormat);
+  caller_.ask({live_.peer().incarnation, relay_->port().address}, as_bytes("a secret key"));
+  ASSERT_TRUE(caller_.eventually([](const State& state) { return !state.notes.empty(); }));
+  EXPECT_FALSE(relay_->has_seen(as_bytes("a secret key")));
+}
+
 TEST_F(IntruderTest, IsNotSuspectedWhereAnOwnerListensOnEveryAddress) {
   for (const std::string wildcard : {"0.0.0.0:0", "[::]:0"}) {
     if (!net::listen_on(*net::parse_address(wildcard))) {

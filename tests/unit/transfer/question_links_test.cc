@@ -86,7 +86,7 @@ TEST_P(QuestionLinksTest, AQuestionWaitsForNeitherTheCoreNorItsTransfers) {
 }
 
 TEST_P(QuestionLinksTest, GarbageEndsTheLinkAndTheNextQuestionOpensAnother) {
-  reader_.ask(mirror_.peer(), std::as_bytes(std::span(TestOwner::kGarbageQuestion)));
+  reader_.ask(mirror_.peer(), as_bytes(TestOwner::kGarbageQuestion));
   ASSERT_TRUE(is_found_unreachable(mirror_.peer()));
   EXPECT_EQ(mirror_.counters().protocol_errors, 1);
   ask(mirror_.peer(), 10);

@@ -8,7 +8,7 @@ namespace poolkv::owner {
 
 namespace {
 
-// Four of the longest prompts. The core takes them at its next event.
+// Four of the longest prompts.
 constexpr size_t kMostWaitingUses = 65536;
 
 }  // namespace
