@@ -115,12 +115,22 @@ std::vector<unsigned> list_cores() {
   return cores;
 }
 
-void confine_this_thread(std::span<const unsigned> cores) {
+static void confine(pid_t thread, std::span<const unsigned> cores) {
   cpu_set_t set{};
   for (const unsigned core : cores) {
     CPU_SET(core, &set);
   }
-  sched_setaffinity(0, sizeof set, &set);
+  sched_setaffinity(thread, sizeof set, &set);
+}
+
+void confine_this_thread(std::span<const unsigned> cores) {
+  confine(0, cores);
+}
+
+void confine_process(pid_t process, std::span<const unsigned> cores) {
+  for (const ThreadTime& thread : thread_times(process)) {
+    confine(thread.id, cores);
+  }
 }
 
 }  // namespace poolkv::bench

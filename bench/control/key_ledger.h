@@ -5,6 +5,7 @@
 #include <set>
 #include <span>
 
+#include "base/clock.h"
 #include "base/random.h"
 #include "protocol/value.h"
 
@@ -29,6 +30,11 @@ class KeyLedger {
     WriteId value;
     std::array<Incarnation, 2> holders{};
     State state = State::kAbsent;
+    uint32_t evicted_ms = 0;  // The clock's low bits when its evictor was told. Zero if none was.
+
+    // The evictor and the mirrors are told at once, so a mirror may have the value for the rest of
+    // its lease. No client has been answered by then.
+    bool may_linger(WriteId found, Time asked) const;
   };
 
   Digest digest(uint64_t key) const { return digests_[key - first_]; }
@@ -46,6 +52,7 @@ class KeyLedger {
   NumberedKey add(const Digest& digest);  // As kAbsent.
   void set(uint64_t key, const Entry& entry);
   void set(uint64_t key, State state);
+  void set_evicted(uint64_t key, State state, Time now);
 
   std::optional<uint64_t> draw_saved(Random& random) const;
   // A few keys in a row that have been evicted, or none.

@@ -8,7 +8,17 @@
 
 namespace poolkv::bench::control {
 
-// The masters that the benchmark starts on its own machine.
+// While it lives, the processes that this thread starts are kept to some cores.
+class ConfinedChildren {
+ public:
+  explicit ConfinedChildren(std::span<const unsigned> cores) { confine_this_thread(cores); }
+  ~ConfinedChildren() { confine_this_thread(before_); }
+
+ private:
+  std::vector<unsigned> before_ = list_cores();
+};
+
+// The masters, and the real owners, that the benchmark starts on its own machine.
 class Masters {
  public:
   struct Footprint {
@@ -21,6 +31,7 @@ class Masters {
   local::Cluster& cluster() { return cluster_; }
   Footprint footprint() const;
   std::map<pid_t, ThreadTime> threads() const;
+  std::vector<pid_t> real_owners() const;
 
   // An error if one has stopped by itself, as it does at a broken invariant.
   Result<> check_running() const;

@@ -26,7 +26,7 @@ void afflict(const std::stop_token& stop, pid_t victim, Ailment ailment) {
 Result<> time_gets(Testbed& testbed, Blocks blocks, Ailment ailment, Histogram& waits) {
   const local::Node& victim = testbed.cluster().owners[kVictimHost];
   const std::jthread affliction(afflict, victim.pid, ailment);
-  for (const Block& block : blocks) {
+  for (const StockedBlock& block : blocks) {
     if (std::ranges::count(block.owners, victim.name) == 0) {
       continue;
     }

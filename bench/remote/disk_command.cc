@@ -28,7 +28,7 @@ constexpr std::array kReadingWays = {ReadingWay{"own", 0, false}, ReadingWay{"ot
                                      ReadingWay{"views", 1, true}};
 
 // What some hosts have saved, in blocks of one size.
-using Prefixes = std::vector<std::vector<Block>>;
+using Prefixes = std::vector<std::vector<StockedBlock>>;
 
 Result<uint64_t> sum_over_disks(const local::Cluster& cluster, auto count) {
   const Result<admin::Access> access = cluster.access();

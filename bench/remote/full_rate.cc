@@ -1,8 +1,5 @@
-#include <cmath>
-#include <mutex>
-
-#include "base/random.h"
 #include "bench/common/payload.h"
+#include "bench/remote/open_loop.h"
 #include "bench/remote/scenarios.h"
 
 namespace poolkv::bench {
@@ -12,58 +9,6 @@ constexpr double kGetsPerSecond = 2000;
 constexpr size_t kGetsPerPut = 4;
 constexpr size_t kGetsPerSample = 3;
 constexpr std::array kFullRateSizes{256 * kKiB, kMiB};
-constexpr size_t kCallingThreads = 16;
-
-// Makes calls at random times, whether or not the earlier ones have returned.
-class OpenLoop {
- public:
-  // Takes its number, and returns its wait.
-  using Call = std::function<Result<Duration>(size_t)>;
-
-  void run(size_t calls, double per_second, const Call& call) {
-    Random random(entropy());
-    std::vector<Time> due(calls);
-    Time last = Clock::now() + 10ms;
-    for (Time& time : due) {
-      time = last += duration_cast<Duration>(-std::log(1 - random.fraction()) / per_second * 1s);
-    }
-    std::atomic<size_t> next = 0;
-    std::vector<std::jthread> threads;
-    while (threads.size() < kCallingThreads) {
-      threads.emplace_back([&] {
-        for (size_t number = next++; number < calls; number = next++) {
-          const Duration for_a_thread = std::max(Clock::now() - due[number], Duration{});
-          std::this_thread::sleep_for(due[number] - Clock::now());
-          record(for_a_thread, call(number));
-        }
-      });
-    }
-  }
-
-  const Histogram& waits() const { return waits_; }
-  uint64_t failures() const { return failures_; }
-
- private:
-  void record(Duration for_a_thread, const Result<Duration>& wait) {
-    const std::lock_guard lock(mutex_);
-    if (wait) {
-      waits_.record(for_a_thread + *wait);
-    } else {
-      ++failures_;
-    }
-  }
-
-  std::mutex mutex_;
-  Histogram waits_;
-  uint64_t failures_ = 0;
-};
-
-Result<Duration> save_a_block(Client& client, ByteSpan value) {
-  const std::string key = "saved-" + std::to_string(claimed_stamp(value));
-  const Time start = Clock::now();
-  const Result<> saved = client.save_from(std::array{Key(key)}, std::array{Gather{value}})[0];
-  return saved ? Result<Duration>(Clock::now() - start) : saved.error();
-}
 
 // Reads each of the blocks once.
 void run_at_full_rate(Testbed& testbed, Blocks stock, OpenLoop& gets, OpenLoop& puts) {
@@ -77,9 +22,8 @@ void run_at_full_rate(Testbed& testbed, Blocks stock, OpenLoop& gets, OpenLoop& 
     fill_payload(buffer(number), entropy());
   }
   const std::jthread saver([&] {
-    puts.run(saves, kGetsPerSecond / kGetsPerPut, [&](size_t number) {
-      return save_a_block(testbed.client(Testbed::kReaderHost), buffer(number));
-    });
+    puts.run(saves, kGetsPerSecond / kGetsPerPut,
+             [&](size_t number) { return testbed.save_from(buffer(number)); });
   });
   gets.run(stock.size(), kGetsPerSecond, [&](size_t number) {
     return testbed.restore_into(stock.subspan(number, 1), buffer(saves + number));
@@ -94,7 +38,7 @@ uint64_t full_rate_stock_bytes(uint32_t samples) {
 
 Result<> measure_full_rate(Testbed& testbed, uint32_t samples, Report& report) {
   // All comes before the first save: new copies go to the host that has the oldest values.
-  std::vector<std::vector<Block>> stocks;
+  std::vector<std::vector<StockedBlock>> stocks;
   for (const uint64_t size : kFullRateSizes) {
     auto stock = testbed.stock(samples * kGetsPerSample, size);
     if (!stock) {

@@ -23,7 +23,7 @@ Result<> RepairStorm::begin() {
     watched_.push_back(batch->front());
   }
   // A value that the victim never held would look repaired from the start.
-  std::erase_if(watched_, [&](const Block& block) {
+  std::erase_if(watched_, [&](const StockedBlock& block) {
     const auto placement = testbed_.client(host).where(block.key);
     return !placement || !*placement || std::ranges::count((*placement)->owners, victim()) == 0;
   });
@@ -56,11 +56,11 @@ uint64_t RepairStorm::end() {
 }
 
 size_t RepairStorm::forget_repaired() {
-  return std::erase_if(watched_, [&](const Block& block) { return is_repaired(block); });
+  return std::erase_if(watched_, [&](const StockedBlock& block) { return is_repaired(block); });
 }
 
 // Only the new victim is sure to have heard of the old one's end.
-bool RepairStorm::is_repaired(const Block& block) {
+bool RepairStorm::is_repaired(const StockedBlock& block) {
   const auto placement = testbed_.client(testbed_.cluster().owners.size() - 1).where(block.key);
   return placement && (!*placement || (*placement)->owners.size() > 1);
 }

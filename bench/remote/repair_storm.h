@@ -21,12 +21,12 @@ class RepairStorm {
 
  private:
   size_t forget_repaired();
-  bool is_repaired(const Block& block);
+  bool is_repaired(const StockedBlock& block);
 
   Testbed& testbed_;
   local::Node victim_;
-  std::vector<Block> blocks_;
-  std::vector<Block> watched_;  // Some of them, until they are seen repaired.
+  std::vector<StockedBlock> blocks_;
+  std::vector<StockedBlock> watched_;  // Some of them, until they are seen repaired.
   size_t watched_at_start_ = 0;
 };
 

@@ -22,7 +22,7 @@ Result<> time_lookups(Testbed& testbed, Blocks chain, RoutingWaits& waits) {
   const auto counts = testbed.client(Testbed::kReaderHost).locate(keys_of(chain));
   waits.locate.record(Clock::now() - start);
   BlockCounts expected;
-  for (const Block& block : chain) {
+  for (const StockedBlock& block : chain) {
     for (const std::string& owner : block.owners) {
       ++expected[owner];
     }

@@ -99,7 +99,7 @@ Result<> time_behind_repair(Testbed& testbed, uint32_t samples, Figures& figures
       return small.error();
     }
     // The victim's own might be repaired to the reader's host.
-    const auto exposed = std::ranges::partition(*small, [&](const Block& block) {
+    const auto exposed = std::ranges::partition(*small, [&](const StockedBlock& block) {
       return std::ranges::count(block.owners, storm.victim()) == 0;
     });
     testbed.remove(exposed);

@@ -34,7 +34,7 @@ Result<std::vector<View>> read(Client& reader, Keys keys) {
 
 std::vector<Key> keys_of(Blocks blocks) {
   std::vector<Key> keys;
-  for (const Block& block : blocks) {
+  for (const StockedBlock& block : blocks) {
     keys.emplace_back(block.key);
   }
   return keys;
@@ -52,9 +52,9 @@ Result<std::vector<Client>> connect_to_all(const local::Cluster& cluster) {
   return clients;
 }
 
-Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t size,
-                                         PutOptions options) {
-  std::vector<Block> blocks;
+Result<std::vector<StockedBlock>> Testbed::save(size_t host, size_t count, uint64_t size,
+                                                PutOptions options) {
+  std::vector<StockedBlock> blocks;
   while (blocks.size() < count) {
     const uint64_t stamp = entropy();
     blocks.push_back({"block-" + std::to_string(stamp), stamp, size});
@@ -75,19 +75,19 @@ Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t siz
   return blocks;
 }
 
-Result<std::vector<Block>> Testbed::stock(size_t count, uint64_t size) {
-  std::vector<Block> kept;
+Result<std::vector<StockedBlock>> Testbed::stock(size_t count, uint64_t size) {
+  std::vector<StockedBlock> kept;
   for (size_t turn = 0, vain_turns = 0; kept.size() < count; ++turn) {
     if (++vain_turns > kMostVainTurns) {
       return Error{ErrorCode::kRetry, "every new block gets a copy on the reader's host"};
     }
     const size_t host = 1 + turn % (clients_.size() - 1);
     const size_t batch = std::clamp<size_t>(kBytesPerSave / size, 1, 8);
-    Result<std::vector<Block>> blocks = save(host, batch, size, {.pin = true});
+    Result<std::vector<StockedBlock>> blocks = save(host, batch, size, {.pin = true});
     if (!blocks) {
       return blocks.error();
     }
-    for (Block& block : *blocks) {
+    for (StockedBlock& block : *blocks) {
       const auto placement = clients_[host].where(block.key);
       if (!placement || !*placement) {
         return Error{ErrorCode::kRetry, "a value that was just saved cannot be located"};
@@ -150,7 +150,7 @@ Result<> Testbed::match(Blocks blocks) {
 Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room, size_t host) {
   const std::vector<Key> keys = keys_of(blocks);
   std::vector<Scatter> buffers;
-  for (const Block& block : blocks) {
+  for (const StockedBlock& block : blocks) {
     buffers.push_back({room.subspan(buffers.size() * block.size, block.size)});
   }
   const Time start = Clock::now();
@@ -165,6 +165,14 @@ Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room, size
                       !is_payload(buffers[index][0], blocks[index].stamp);
   }
   return wait;
+}
+
+Result<Duration> Testbed::save_from(ByteSpan value) {
+  const std::string key = "saved-" + std::to_string(claimed_stamp(value));
+  const Time start = Clock::now();
+  const Result<> saved =
+      clients_[kReaderHost].save_from(std::array{Key(key)}, std::array{Gather{value}})[0];
+  return saved ? Result<Duration>(Clock::now() - start) : saved.error();
 }
 
 Result<Testbed::Streamed> Testbed::restore_stream(Blocks blocks) {

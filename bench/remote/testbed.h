@@ -10,14 +10,14 @@
 
 namespace poolkv::bench {
 
-struct Block {
+struct StockedBlock {
   std::string key;
   uint64_t stamp = 0;
   uint64_t size = 0;
   std::vector<std::string> owners;
 };
 
-using Blocks = std::span<const Block>;
+using Blocks = std::span<const StockedBlock>;
 
 std::vector<Key> keys_of(Blocks blocks);
 
@@ -36,9 +36,10 @@ class Testbed {
   Client& client(size_t host) { return clients_[host]; }
 
   // Saves new values through a host.
-  Result<std::vector<Block>> save(size_t host, size_t count, uint64_t size, PutOptions options);
+  Result<std::vector<StockedBlock>> save(size_t host, size_t count, uint64_t size,
+                                         PutOptions options);
   // Pinned values with no copy on the reader's host.
-  Result<std::vector<Block>> stock(size_t count, uint64_t size);
+  Result<std::vector<StockedBlock>> stock(size_t count, uint64_t size);
   void remove(Blocks blocks);
 
   struct Restored {
@@ -54,6 +55,9 @@ class Testbed {
   Result<> match(Blocks blocks);
   // Into `room`, which is as large as the blocks.
   Result<Duration> restore_into(Blocks blocks, MutableByteSpan room, size_t host = kReaderHost);
+
+  // A payload, through the reader's host, under a key that follows from its stamp.
+  Result<Duration> save_from(ByteSpan value);
 
   struct Streamed {
     Duration first{};

@@ -19,25 +19,26 @@ constexpr Duration kLongestOverrun = 60s;  // Far beyond every timeout: somethin
 struct FillSum {
   Fill sum;
   uint32_t samples;
-  DiskTraffic last;
+  Traffic last;
 
   void add(const Fill& fill) {
     sum.all += fill.all;
     sum.saved += fill.saved;
     sum.disks += fill.disks;
-    for (const auto count : {&DiskTraffic::hit_bytes, &DiskTraffic::written_bytes}) {
+    for (const auto count : {&Traffic::disk_hit_bytes, &Traffic::disk_written_bytes,
+                             &Traffic::reads, &Traffic::reads_by_masters}) {
       // A count falls when a host restarts.
-      if (samples > 0 && fill.disk_traffic.*count > last.*count) {
-        sum.disk_traffic.*count += fill.disk_traffic.*count - last.*count;
+      if (samples > 0 && fill.traffic.*count > last.*count) {
+        sum.traffic.*count += fill.traffic.*count - last.*count;
       }
     }
-    last = fill.disk_traffic;
+    last = fill.traffic;
     ++samples;
   }
 
   Fill mean() const {
     return {ratio(sum.all, samples), ratio(sum.saved, samples), ratio(sum.disks, samples),
-            sum.disk_traffic};
+            sum.traffic};
   }
 };
 

@@ -25,7 +25,7 @@ struct Recording {
   Duration timed{};
   CpuUse cpu;
   std::map<std::string, double> cpu_seconds_by_kind;
-  Fill mean_fill;  // With the disks' traffic between its first sample and its last.
+  Fill mean_fill;  // With the traffic between its first sample and its last.
   Time start;
   uint64_t cold_buffers = 0;  // Calls that had to touch fresh memory of the worker's.
 };

@@ -205,11 +205,21 @@ void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
   report.set("saved_gb_per_second", ratio(timed.sum(&Outcome::written_bytes), seconds) / 1e9);
 }
 
+// A restore whose match and read both asked a master counts twice, so the share errs low.
+void add_reads(const Sample& restores, const Traffic& traffic, Report& report) {
+  if (traffic.reads > 0) {
+    report.set("reads_by_masters", traffic.reads_by_masters);
+    report.set("share_without_master",
+               std::max(0.0, 1 - ratio(traffic.reads_by_masters, restores.size())));
+  }
+}
+
 void add_disks(const Sample& timed, const Fill& fill, StoreShape shape, Report& report) {
   if (shape.total_disk_bytes == 0) {
     return;
   }
-  const auto [hit_bytes, written_bytes] = fill.disk_traffic;
+  const uint64_t hit_bytes = fill.traffic.disk_hit_bytes;
+  const uint64_t written_bytes = fill.traffic.disk_written_bytes;
   report.set("total_disk_bytes", shape.total_disk_bytes);
   report.set("disk_fill", fill.disks);
   report.set("disk_hit_share", ratio(hit_bytes, timed.sum(&Outcome::verified_bytes)));
@@ -423,6 +433,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   report.set("pool_fill", recording.mean_fill.all);
   report.set("saved_fill", recording.mean_fill.saved);
   add_disks(timed, recording.mean_fill, shape, report);
+  add_reads(restores_of(timed), recording.mean_fill.traffic, report);
   add_cpu(timed, recording, report);
   add_phases(restores_of(timed), report);
   add_tail(restores_of(timed), report);

@@ -83,9 +83,11 @@ struct StoreShape {
 };
 
 // Of all hosts together.
-struct DiskTraffic {
-  uint64_t hit_bytes = 0;
-  uint64_t written_bytes = 0;
+struct Traffic {
+  uint64_t disk_hit_bytes = 0;
+  uint64_t disk_written_bytes = 0;
+  uint64_t reads = 0;  // Requests to match or to read.
+  uint64_t reads_by_masters = 0;
 };
 
 // Shares of the pools, and of the disks, that values' own bytes fill.
@@ -93,7 +95,7 @@ struct Fill {
   double all = 0;
   double saved = 0;
   double disks = 0;
-  DiskTraffic disk_traffic;  // Since each host's start.
+  Traffic traffic;  // Since each host's start.
 };
 
 struct StoreProcess {

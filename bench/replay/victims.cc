@@ -35,7 +35,8 @@ size_t Victims::choose(Mishap what, size_t named) {
   if (const std::optional<Mishap> undone = undone_by(what)) {
     std::erase_if(not_undone_, [&](Hit hit) { return hit.node == node && hit.what == *undone; });
   } else {
-    not_undone_.push_back({what == Mishap::kStarve ? Mishap::kPause : what, node});
+    const bool is_throttle = what == Mishap::kStarve || what == Mishap::kStutter;
+    not_undone_.push_back({is_throttle ? Mishap::kPause : what, node});
     last_ = node;
   }
   return node;

@@ -52,12 +52,14 @@ enum class Mishap : uint8_t {
   kHeal,
   kStarve,
   kRoll,  // A restart as an operator makes it.
+  kStutter,
 };
 enum class Role : uint8_t { kOwner, kWorker, kMasterLeader, kMasterFollower };
 
 inline constexpr const char* kOpNames[] = {"restore", "get", "put", "delete"};
-inline constexpr const char* kMishapNames[] = {
-    "kill", "restart", "restart_empty", "pause", "resume", "isolate", "heal", "starve", "roll"};
+inline constexpr const char* kMishapNames[] = {"kill",   "restart", "restart_empty", "pause",
+                                               "resume", "isolate", "heal",          "starve",
+                                               "roll",   "stutter"};
 inline constexpr const char* kRoleNames[] = {"owner", "worker", "master_leader", "master_follower"};
 
 struct Fault {

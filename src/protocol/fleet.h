@@ -97,6 +97,11 @@ struct OwnerIdentity {
   HintSince<Format::k13, bool> is_machine_named;
 };
 
+// Only the synthetic owners of `poolkv-bench control` have none. Other owners leave them alone.
+inline bool has_data_port(const OwnerIdentity& identity) {
+  return !identity.address.empty();
+}
+
 // The latest incarnation of one owner. All its earlier ones are fenced.
 struct Member {
   OwnerIdentity identity;

@@ -67,8 +67,10 @@ Result<> NodeFaults::apply(Mishap what, local::Node& node) {
   }
   switch (what) {
     case Mishap::kStarve:
+    case Mishap::kStutter:
       if (!killed_.contains(node.name) && node.pid > 0) {
-        throttles_.emplace(node.name, throttle(node.pid));
+        const Duration quota = what == Mishap::kStarve ? kStarvingQuota : kStutteringQuota;
+        throttles_.emplace(node.name, throttle(node.pid, quota));
         paused_.insert(node.name);
       }
       return {};

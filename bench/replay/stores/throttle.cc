@@ -5,18 +5,17 @@
 namespace poolkv::bench {
 namespace {
 
-// Too little for a master's work, and often enough that it is not deposed.
-constexpr Duration kQuota = 3ms;
 constexpr Duration kPeriod = 100ms;
 
 }  // namespace
 
-Child throttle(pid_t process) {
-  return Child::fork([process] {
-    for (Time start = Clock::now(); kill(process, SIGSTOP) == 0; start += kPeriod) {
-      sleep_until(start + kPeriod - kQuota);
+Child throttle(pid_t process, Duration quota) {
+  return Child::fork([=] {
+    const Time first(Clock::now().time_since_epoch() / kPeriod * kPeriod);
+    for (Time start = first; kill(process, SIGSTOP) == 0; start += kPeriod) {
+      sleep_until(start + kPeriod - quota);
       kill(process, SIGCONT);
-      sleep_until(Clock::now() + kQuota);
+      sleep_until(Clock::now() + quota);
     }
     return Result<>();
   });

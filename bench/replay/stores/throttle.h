@@ -4,8 +4,12 @@
 
 namespace poolkv::bench {
 
-// Lets a process run for 3 ms in every 100, as a container's CPU limit would, until the child ends.
-// That may leave the process stopped.
-Child throttle(pid_t process);
+// Too little for a master's work, and often enough that it is not deposed.
+inline constexpr Duration kStarvingQuota = 3ms;
+inline constexpr Duration kStutteringQuota = 70ms;
+
+// Lets a process run for `quota` in every 100 ms, as a container's CPU limit would, until the child
+// ends. That may leave the process stopped. All that are throttled stop at the same moments.
+Child throttle(pid_t process, Duration quota);
 
 }  // namespace poolkv::bench

@@ -95,7 +95,8 @@ std::vector<Incarnation> Prober::holders_on_other_machines() const {
   const protocol::Member* self = fleet_.find(context_.self);
   for (const protocol::Member& member : fleet_.members()) {
     if (self != nullptr && member.identity.machine != self->identity.machine &&
-        member.state != protocol::OwnerState::kSilent && !*member.identity.is_cache_only) {
+        member.state != protocol::OwnerState::kSilent && !*member.identity.is_cache_only &&
+        has_data_port(member.identity)) {
       holders.push_back(member.incarnation);
     }
   }
