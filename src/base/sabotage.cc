@@ -246,6 +246,7 @@ Safeguard named(std::string_view name) {
       {"save-only-covered", Safeguard::kSaveOnlyCovered},
       {"resume-from-settled", Safeguard::kResumeFromSettled},
       {"resume-only-same-log", Safeguard::kResumeOnlySameLog},
+      {"grant-only-to-listed", Safeguard::kGrantOnlyToListed},
       {"pass-tricklers", Safeguard::kPassTricklers},
       {"hide-cut-off-relays", Safeguard::kHideCutOffRelays},
       {"apply-first", Safeguard::kApplyFirst},

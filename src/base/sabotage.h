@@ -210,6 +210,7 @@ enum class Safeguard {
   kExpectStoppedBack,  // An owner that may be restarting crowds no pool with pins that cannot fit.
   kEvictForCopies,     // A stop leaves every value all its copies, even in a full fleet.
   kSpareRoomFirst,     // A drain evicts only what has room nowhere.
+  kGrantOnlyToListed,  // Room for pins goes only to owners that a new leader would wait for.
   kEvictByQuota,       // Namespaces go in the order of their quotas,
   kCountUndecided,     // which their undecided puts count towards.
   kHearDrainsFirst,    // No drain crowds a pool by figures that are older than it.

@@ -19,7 +19,7 @@ KEYS = [f"key {number}" for number in range(24)]
 class Tenancy:
     def __init__(self, hosts: Hosts, owners: int) -> None:
         self._hosts = hosts
-        hosts.found(MASTERS, "--shards", 12)
+        self.masters = hosts.found(MASTERS, "--shards", 12)
         self.owners = [hosts.start_owner(host, MASTERS, pool_mib=192) for host in range(owners)]
         self.stores = [owner.connect("tenant") for owner in self.owners]
         hosts.await_health(MASTERS)
@@ -112,3 +112,22 @@ def test_plain_puts_pass_pins_that_wait_for_the_root(hosts: Hosts):
             lambda: None in store.put_many(KEYS, [bytes(MIB)] * len(KEYS), timeout=2),
             "a shard that it reaches takes a put",
         )
+
+
+def test_a_new_leader_waits_for_no_owner_that_had_no_grant(hosts: Hosts) -> None:
+    """Bug 923. It would wait for 8 s."""
+    fleet = Tenancy(hosts, 4)
+    fleet.set_quota(20)
+    for store, key in zip(fleet.stores, KEYS, strict=False):
+        put_eventually(store, key, b"x", pin=True)
+    time.sleep(3)  # Owners that have just pinned are waited for.
+    fleet.owners[3].kill()
+
+    def roots_leader() -> str | None:
+        masters = hosts.status(MASTERS).get("masters", [])
+        return next((master["name"] for master in masters if master["leads_root"]), None)
+
+    former = roots_leader()
+    next(master for master in fleet.masters if master.name == former).terminate()
+    wait_until(lambda: roots_leader() not in (None, former), "another master leads the root")
+    fleet.stores[0].put("later", b"x", pin=True, timeout=5)

@@ -35,6 +35,9 @@ if(POOLKV_SABOTAGE)
   add_test(NAME master_without_hide-cut-off-relays COMMAND master_test --gtest_filter=Grants.*CutOff*)
   set_tests_properties(master_without_hide-cut-off-relays PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=hide-cut-off-relays)
+  add_test(NAME master_without_grant-only-to-listed COMMAND master_test --gtest_filter=QuotaKeeper.*)
+  set_tests_properties(master_without_grant-only-to-listed PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=grant-only-to-listed)
   add_test(NAME master_without_group-by-kernel COMMAND master_test --gtest_filter=MachinesTest.*)
   set_tests_properties(master_without_group-by-kernel PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=group-by-kernel)

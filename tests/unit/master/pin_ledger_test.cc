@@ -98,6 +98,33 @@ TEST_F(PinLedgerTest, ADeadOwnersGrantsComeBack) {
   EXPECT_EQ(claim(2, {1, 2, 3}).granted.size(), 3);
 }
 
+TEST(QuotaKeeper, GrantsOnlyToOwnersThatAnySuccessorWouldWaitFor) {
+  FleetState fleet;
+  fleet.restore({.namespaces = std::vector<protocol::Namespace>{{.pin_quota = kGiB}}});
+  Time now{1h};
+  QuotaKeeper keeper(fleet, now);
+  const Incarnation owner{3};
+  const auto is_granted = [&](uint64_t number) {
+    return !keeper.decide({owner, {{number, protocol::kDefaultNamespace, 1}}}, now).granted.empty();
+  };
+  EXPECT_FALSE(keeper.claimants_to_propose(now)) << "an earlier leader's grants are not known yet";
+  now += 1s;
+  keeper.take({.as_of = now}, true, now);
+  fleet.apply(LogIndex{1}, keeper.claimants_to_propose(now).value());
+
+  EXPECT_FALSE(is_granted(1));
+  const PinClaimants with_it = keeper.claimants_to_propose(now).value();
+  EXPECT_FALSE(is_granted(1));
+  fleet.apply(LogIndex{2}, with_it);
+  EXPECT_TRUE(is_granted(1));
+  EXPECT_FALSE(keeper.claimants_to_propose(now += 5s)) << "it still has a claim";
+
+  keeper.decide({owner}, now);
+  EXPECT_TRUE(keeper.claimants_to_propose(now += 5s).value().owners.empty());
+  EXPECT_FALSE(is_granted(2)) << "that list may have been committed";
+  EXPECT_FALSE(keeper.claimants_to_propose(now));
+}
+
 TEST(QuotaKeeper, ANewLeaderPlansByNoCountFromBeforeItsTerm) {
   const FleetState fleet;
   const Time began{1h};

@@ -25,7 +25,7 @@ class Root : public consensus::StateMachine {
   protocol::OwnerStatus status_of(const protocol::Member& member, Time now) const;
   std::vector<protocol::NamespaceStatus> namespaces() const;  // Without their usage.
   bool is_finishing_upgrade() const;                          // If so, no node may go back.
-  bool has_heard_every_owner() const;                         // As the leader of this term.
+  bool has_heard_every_claimant() const;                      // As the leader of this term.
   QuotaKeeper* quotas() { return leader_ ? &leader_->quotas : nullptr; }
   LastCopyGuard* guard() { return leader_ ? &leader_->guard : nullptr; }
   // Whether the masters or the shard map have changed since the last call.

@@ -9,6 +9,8 @@ namespace {
 
 // By then the owners have found a new leader, and repeated their claims.
 constexpr Duration kTimeToRepeatClaims = 2 * protocol::kRenewalInterval;
+// The first pin after a longer pause waits for a commit of the root.
+constexpr Duration kIdleClaimantIsKept = 1s;
 
 }  // namespace
 
@@ -55,6 +57,16 @@ void PinLedger::settle(const FleetUsage& usage, Time now) {
   for (; !ended_.empty() && ended_.front().since < usage.as_of; ended_.pop_front()) {
     promised_[ended_.front().space] -= ended_.front().bytes;
   }
+}
+
+std::vector<Incarnation> PinLedger::claimants(Time now) const {
+  std::vector<Incarnation> owners;
+  for (const auto& [owner, claimant] : claimants_) {
+    if (!claimant.claims.empty() || now < claimant.last_heard + kIdleClaimantIsKept) {
+      owners.push_back(owner);
+    }
+  }
+  return owners;
 }
 
 void PinLedger::grant(Claim& claim) {

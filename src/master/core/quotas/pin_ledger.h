@@ -24,6 +24,10 @@ class PinLedger {
   void miss_owner(Time now) { last_missed_owner_ = now; }
   void settle(const FleetUsage& usage, Time now);
 
+  bool knows_all_grants() const { return knows_all_grants_; }
+  // Those that have claims, or have just had some and may soon have more. Sorted.
+  std::vector<Incarnation> claimants(Time now) const;
+
  private:
   struct Claim {
     protocol::NamespaceId space{};

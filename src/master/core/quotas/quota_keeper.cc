@@ -1,5 +1,7 @@
 #include "master/core/quotas/quota_keeper.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::master {
 namespace {
 
@@ -12,13 +14,36 @@ bool QuotaKeeper::wants_usage() const {
   return !has_usage_ || std::ranges::any_of(*fleet_.facts().namespaces, protocol::has_quota);
 }
 
-void QuotaKeeper::take(FleetUsage usage, bool has_heard_every_owner, Time now) {
-  if (!has_heard_every_owner) {
+void QuotaKeeper::take(FleetUsage usage, bool has_heard_every_claimant, Time now) {
+  if (!has_heard_every_claimant) {
     pins_.miss_owner(now);
   }
   usage_ = std::move(usage);
   has_usage_ |= usage_.as_of >= began_ || now >= began_ + kLongestWaitForShards;
   pins_.settle(usage_, now);
+}
+
+// A successor may have either list. An owner that gets no verdict soon asks again.
+protocol::PinVerdicts QuotaKeeper::decide(const protocol::ClaimPins& request, Time now) {
+  const bool is_listed = fleet_.facts().pin_claimants->may_include(request.owner) &&
+                         proposed_.may_include(request.owner);
+  has_stranger_ |= !is_listed;
+  protocol::PinVerdicts verdicts = pins_.decide(request, *fleet_.facts().namespaces, usage_, now);
+  if (!is_listed && enforced(Safeguard::kGrantOnlyToListed)) {
+    verdicts.granted.clear();
+  }
+  return verdicts;
+}
+
+std::optional<PinClaimants> QuotaKeeper::claimants_to_propose(Time now) {
+  const PinClaimants& committed = *fleet_.facts().pin_claimants;
+  const bool is_proposing = proposed_.is_known && proposed_ != committed;
+  if (is_proposing || !pins_.knows_all_grants() || !wants_usage() ||
+      !(std::exchange(has_stranger_, false) || prunings_.due(now))) {
+    return std::nullopt;
+  }
+  proposed_ = {true, pins_.claimants(now)};
+  return proposed_ != committed ? std::optional(proposed_) : std::nullopt;
 }
 
 protocol::QuotaPlan QuotaKeeper::plan() const {
