@@ -2,8 +2,9 @@
 """Runs `poolkv-bench control` with masters and owners on separate machines.
 
 Make credentials with `poolkv credentials`, and copy them to every machine. Run `master` on each of
---masters, and `owners` on each of the others. Then gather the owners' reports for `summary`.
-Flags that are not listed here go to poolkv-master or to `poolkv-bench control`.
+--masters, `mirror` for each real owner that is to answer lookups, and then `owners` on each of the
+other machines. Without mirrors, lookups go to the masters. Give the owners' reports to `summary`.
+Flags that are not listed here go to the daemon or to `poolkv-bench control`.
 """
 
 import argparse
@@ -41,6 +42,16 @@ def run_master(options: argparse.Namespace, flags: list[str]) -> None:
     sys.exit(status)
 
 
+def run_mirror(options: argparse.Namespace, flags: list[str]) -> None:
+    """Its pool bounds its tables: one of 1 GiB is good for nearly three million records."""
+    name = f"mirror{options.index}"
+    command = [f"{options.programs}/poolkv-owner", f"--name={name}", f"--machine={name}"]
+    command += [f"--masters={','.join(options.masters)}", f"--listen={options.listen}"]
+    command += [f"--socket={options.dir}/{name}.sock", f"--state-dir={options.dir}"]
+    command += [f"--pool={options.pool}", f"--credentials={options.credentials}/owner"]
+    os.execv(command[0], [*command, *flags])
+
+
 def run_owners(options: argparse.Namespace, flags: list[str]) -> None:
     command = [f"{options.programs}/poolkv-bench", "control", f"--name=o{options.index}-"]
     command += ["--connect", *options.masters, "--echo", *options.masters]
@@ -60,6 +71,7 @@ def describe(reports: list[Report], name: str) -> str:
     return (
         f"x{steps[0]['load']:g} lookups {rate('lookups')} refused {rate('refused_lookups')},"
         f" puts {rate('puts')} refused {rate('refused_writes')},"
+        f" questions {rate('questions')},"
         f" frames {rate('frames_to_masters')},"
         f" round {spread(lambda step: step['calm']['lookup_us'])},"
         f" bare {spread(lambda step: step['bare']['round_trip_us'])}"
@@ -93,6 +105,11 @@ def main() -> None:
     master.add_argument("--dir", required=True, help="an empty folder")
     master.add_argument("--host", default="0.0.0.0", help="the address to listen on")
     master.set_defaults(run=run_master)
+    mirror = roles.add_parser("mirror", parents=[node], allow_abbrev=False)
+    mirror.add_argument("--dir", required=True, help="a folder for its socket and its state")
+    mirror.add_argument("--listen", required=True, help="HOST:PORT, which the others can reach")
+    mirror.add_argument("--pool", default="1GiB")
+    mirror.set_defaults(run=run_mirror)
     roles.add_parser("owners", parents=[node], allow_abbrev=False).set_defaults(run=run_owners)
     summary = roles.add_parser("summary", help="waits are p50/p99 on the median machine")
     summary.add_argument("reports", nargs="+", type=Path)

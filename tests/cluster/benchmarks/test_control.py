@@ -28,12 +28,12 @@ def test_several_threads_give_no_wrong_answer_and_leak_no_key(tmp_path, trouble)
     assert report["keys"]["leaked"] == 0
 
 
-def test_a_share_of_each_chain_reaches_the_masters(tmp_path):
+def test_a_share_of_each_chain_is_looked_up(tmp_path):
     """Each key of a chain is looked up by `match`, and few of them again by the restore."""
     fleet = ["--owners", 8, "--threads", 1, "--masters", 1, "--keys", 20_000, "--duration", 3]
     path = tmp_path / "report.json"
     output_of("poolkv-bench", "control", "--json", path, *fleet, "--share", 0.2, "--chain-keys", 20)
     sent = json.loads(path.read_text())["step_1"]["per_request"]
-    assert sent["probe"] == pytest.approx(20 * 0.2, rel=0.2)
-    assert sent["read"] < 0.2 * sent["probe"]
-    assert sent["probe"] + sent["read"] == pytest.approx(1.1 * 20 * 0.2, abs=0.8)
+    assert sent["keys_for_mirrors"] == pytest.approx(20 * 0.2, rel=0.2)
+    assert sent["read"] < 0.2 * sent["keys_for_mirrors"]
+    assert sent["keys_for_mirrors"] + sent["read"] == pytest.approx(1.1 * 20 * 0.2, abs=0.8)

@@ -28,6 +28,8 @@ def sent_by(cluster: Cluster) -> Counter[str]:
         counts["call_frames"] += int(metric(owner, "master_call_frames_total"))
         for kind, count in re.findall(r'_shard_requests_total{kind="(\w+)"} (\d+)', page):
             counts[kind] += int(count)
+        verdicts = re.findall(r"^poolkv_owner_mirror_verdicts_total\S* (\d+)", page, re.MULTILINE)
+        counts["keys_for_mirrors"] += sum(map(int, verdicts))
     return counts
 
 
@@ -101,7 +103,7 @@ def test_a_request_costs_what_a_real_owners_does(
     prompts.serve(REQUESTS, takes_views)
     sent = sent_by(prompts.cluster) - before
     # A host of this small fleet has a sixth of all blocks. One of 600 must ask for those too.
-    sent.update(probe=prompts.local_hits, read=prompts.local_hits * takes_views)
+    sent.update(keys_for_mirrors=prompts.local_hits, read=prompts.local_hits * takes_views)
 
     # Its chains are drawn at random, and the means of a shorter run stray by a tenth.
     load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 20]
@@ -110,8 +112,11 @@ def test_a_request_costs_what_a_real_owners_does(
     # These real owners' blocks are small, so one frame commits several.
     with_small_blocks = control(tmp_path, *load, "--small-blocks")["step_1"]["per_request"]
     synthetic["call_frames"] = with_small_blocks["call_frames"]
-    kinds = ["probe", "read", "put", "eviction", "call_frames"]
+    kinds = ["keys_for_mirrors", "read", "put", "eviction", "call_frames"]
     real = {kind: sent[kind] / REQUESTS for kind in kinds}
+    print(sent, synthetic)
+    # Leaders get only the keys that their mirrors were late for.
+    assert synthetic["probe"] == pytest.approx(sent["probe"] / REQUESTS, abs=0.25 * PREFIX)
     if not takes_views:  # How many values are hot, and so need grants, depends on the pace.
         assert synthetic["read"] == pytest.approx(real.pop("read"), abs=0.25 * PREFIX)
     assert {kind: synthetic[kind] for kind in real} == pytest.approx(real, rel=0.25)

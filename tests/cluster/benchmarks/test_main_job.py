@@ -4,11 +4,12 @@ import json
 import runpy
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
 
-from harness import BIN, ROOT, free_port, output_of
+from harness import BIN, ROOT, free_port, output_of, running
 
 MAIN_JOB = ROOT / "bench/main_job.py"
 
@@ -64,7 +65,12 @@ def test_masters_and_owners_run_apart_and_are_summed_up(tmp_path: Path) -> None:
     reports = [tmp_path / f"{index}.json" for index in range(2)]
     own = ["--host=127.0.0.1", f"--dir={tmp_path}/disk", "--shards=4"]
     own += [f"--http=127.0.0.1:{free_port()}"]
-    with subprocess.Popen([*script, "master", "0", *fleet, *own]) as master:
+    real = [f"--listen=127.0.0.1:{free_port()}", f"--http=127.0.0.1:{free_port()}", "--pool=16MiB"]
+    with (
+        tempfile.TemporaryDirectory() as folder,  # Short enough for a socket.
+        subprocess.Popen([*script, "master", "0", *fleet, *own]) as master,
+        running(*script, "mirror", 0, *fleet, *real, f"--dir={folder}"),
+    ):
         try:
             for index, report in enumerate(reports):
                 owners = [*script, "owners", str(index), *fleet, *load, f"--json={report}"]
@@ -73,6 +79,7 @@ def test_masters_and_owners_run_apart_and_are_summed_up(tmp_path: Path) -> None:
             master.terminate()
     summary = subprocess.check_output([*script, "summary", *reports], text=True)
     assert "wrong answers 0, machines 2" in summary
+    assert json.loads(reports[-1].read_text())["step_1"]["per_second"]["questions"] > 0
 
 
 @pytest.mark.parametrize(

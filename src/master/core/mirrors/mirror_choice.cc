@@ -28,6 +28,10 @@ constexpr Duration kLongestVacancy = 2s;
 constexpr Duration kCalmForThePlan = 5s;
 constexpr Duration kTurnsOfAllShards = 5s;
 
+bool is_unfit(const protocol::Fill& fill) {
+  return *fill.is_cut_off || *fill.declines_tables;
+}
+
 }  // namespace
 
 std::optional<NameMirrors> MirrorChoice::review(Time now) {
@@ -99,7 +103,7 @@ Duration MirrorChoice::lag_of(const Feed& feed, Time now) const {
 
 bool MirrorChoice::is_faulty(const Feed& feed, Time now) const {
   const bool has_left = feed.stage != FeedStage::kBegin && !leases_.has_epoch(feed.owner);
-  if (has_left || state_.roster().is_away(feed.owner) || *leases_.fill_of(feed.owner).is_cut_off) {
+  if (has_left || state_.roster().is_away(feed.owner) || is_unfit(leases_.fill_of(feed.owner))) {
     return true;
   }
   const int strikes = strikes_.at(feed.owner);
@@ -188,7 +192,7 @@ Incarnation MirrorChoice::best_candidate(Incarnation partner, Time now) {
     const auto failure = failures_.find(owner);
     if (entry.state != OwnerState::kLive || !leases_.speaks(owner, protocol::Enlist::kSince) ||
         leases_.renewal_overdue_for(owner, now) > kNoticeableLag ||
-        *leases_.fill_of(owner).is_cut_off || feeds_.find(owner) != nullptr ||
+        is_unfit(leases_.fill_of(owner)) || feeds_.find(owner) != nullptr ||
         (failure != failures_.end() && now < failure->second.until)) {
       continue;
     }
