@@ -30,6 +30,7 @@ class HealthReporter {
   std::mutex mutex_;
   protocol::MasterStatus status_;
   consensus::NodeStatus node_;
+  uint64_t mirror_loads_ = 0;
   uint64_t refused_reads_ = 0;
 };
 

@@ -18,7 +18,7 @@ constexpr size_t kShardsWithMirrors = 48;
 class MirrorChoiceTest : public testing::Test {
  protected:
   struct Leader {
-    explicit Leader(GroupId shard) : shard(shard) {}
+    Leader(GroupId shard, std::atomic<uint64_t>& loads) : shard(shard), loads(loads) {}
 
     void apply(const ShardCommand& command) {
       const Effect effect = state.apply(seen.last = successor(seen.last), command);
@@ -27,6 +27,7 @@ class MirrorChoiceTest : public testing::Test {
     }
 
     GroupId shard;
+    std::atomic<uint64_t>& loads;
     ShardState state;
     ChangeRing ring;
     CommitHistory history;
@@ -34,13 +35,13 @@ class MirrorChoiceTest : public testing::Test {
     FeedSizes sizes;
     ServingLeases leases{shard};
     RevocationTracker revocations{state, Time{}};
-    MirrorFeeds feeds{{state, ring, history, seen, sizes, leases, revocations}, Time{}};
+    MirrorFeeds feeds{{state, ring, history, seen, sizes, leases, revocations, loads}, Time{}};
     MirrorChoice choice{shard, kShardsWithMirrors, state, leases, feeds};
   };
 
   MirrorChoiceTest() {
     for (size_t shard = 1; shard <= kShardsWithMirrors; ++shard) {
-      leaders_.emplace_back(static_cast<GroupId>(shard));
+      leaders_.emplace_back(static_cast<GroupId>(shard), loads_);
     }
   }
 
@@ -95,7 +96,6 @@ class MirrorChoiceTest : public testing::Test {
     for (Time now = now_; now < now_ + 30ms; now += 10ms) {
       for (const MirrorFeeds::Feed& feed : leader.feeds.feeds()) {
         if (!paused_.contains(feed.owner)) {
-          loads_ += feed.stage == protocol::FeedStage::kBegin ? 1 : 0;
           leader.feeds.on_watch(feed.owner, {}, now);
           leader.leases.confirm(feed.owner, UINT64_MAX, cleared);
         }
@@ -126,7 +126,7 @@ class MirrorChoiceTest : public testing::Test {
   Time now_{1s};
   Roster roster_{.format = kNewestFormat};
   std::set<Incarnation> paused_;
-  size_t loads_ = 0;
+  std::atomic<uint64_t> loads_ = 0;
   Notices notices_;
   std::deque<Leader> leaders_;
 };
