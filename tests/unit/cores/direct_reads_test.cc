@@ -108,6 +108,7 @@ TEST_F(DirectReads, AHotChainIsCachedBitByBitFromItsStart) {
 }
 
 TEST_F(DirectReads, NoneTakesARecordFromALookupThatWasSentBeforeIt) {
+  rig_.end_mirrors();
   const Digest key = remote_key();
   protocol::Read probe = request({key}, Direct::kNo);
   probe.mode = protocol::ReadMode::kProbe;

@@ -30,14 +30,18 @@ owner::CopyTable table_in(Bytes& memory) {
   return kept ? *kept : owner::CopyTable::create(memory, Rig::kPoolBytes, ++last_id);
 }
 
-Bytes without_heartbeats(ByteSpan batch) {
+Bytes edited(ByteSpan batch, bool loses_heartbeats, bool declines_tables) {
   Bytes rest;
-  POOLKV_CHECK(
-      decode_each<protocol::ToMaster>(batch, kNewestFormat, [&](const protocol::ToMaster& message) {
-        if (!std::holds_alternative<protocol::Heartbeat>(message)) {
-          encode(message, kNewestFormat, rest);
-        }
-      }));
+  const auto edit = [&](protocol::ToMaster& message) {
+    auto* request = std::get_if<protocol::ShardRequest>(&message);
+    if (auto* renew = request != nullptr ? std::get_if<protocol::Renew>(&request->body) : nullptr) {
+      *renew->fill.declines_tables |= declines_tables;
+    }
+    if (!loses_heartbeats || !std::holds_alternative<protocol::Heartbeat>(message)) {
+      encode(message, kNewestFormat, rest);
+    }
+  };
+  POOLKV_CHECK(decode_each<protocol::ToMaster>(batch, kNewestFormat, edit));
   return rest;
 }
 
@@ -73,8 +77,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
 
   void send_to_master(LinkId /*link*/, ByteSpan batch) override {
-    later([this, bytes = rig.loses_heartbeats_ ? without_heartbeats(batch)
-                                               : Bytes(batch.begin(), batch.end())] {
+    later([this, bytes = edited(batch, rig.loses_heartbeats_, rig.declines_tables_)] {
       POOLKV_CHECK(rig.frontend().on_batch(link, bytes, rig.now_));
     });
   }
@@ -353,6 +356,11 @@ void Rig::start(size_t host, const Remnants& remnants) {
   frontend().on_link_up(nodes_[host]->link, protocol::Party::kOwner, std::to_string(host),
                         kNewestFormat);
   owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, kNewestFormat, now_);
+}
+
+void Rig::end_mirrors() {
+  declines_tables_ = true;
+  pass(500ms);
 }
 
 LinkId Rig::link_of(size_t host) const {

@@ -50,6 +50,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::set<SlotId>& leases(size_t host);   // What they say that the workers hold.
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
+  void end_mirrors();        // From then on every read asks its leader.
   void set_sure(bool is_sure) { set_sure_until(is_sure ? Time::max() : Time{}); }
   void set_sure_until(Time end) { sure_until_ = end; }  // Of the leaders' leases.
   void set_full(bool is_full) { is_full_ = is_full; }   // Whether consensus takes no proposals.
@@ -159,6 +160,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   bool is_full_ = false;
   std::optional<GroupId> stalled_;
   bool loses_heartbeats_ = false;
+  bool declines_tables_ = false;
   bool is_in_doubt_ = false;
   bool is_believing_ = true;
   Duration clock_lag_{};

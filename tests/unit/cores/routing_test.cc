@@ -171,6 +171,7 @@ TEST_F(Routing, APrefetchThatHasNoRoomAsksNoMaster) {
 }
 
 TEST_F(Routing, AChainThatHasStoodInLineForHalfItsTimeIsDropped) {
+  rig_.end_mirrors();
   const std::vector<Digest> keys = save_elsewhere(1);
   rig_.set_latency(kReader, 200ms);
   for (int ahead = 0; ahead < 6; ++ahead) {
