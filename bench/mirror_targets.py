@@ -57,7 +57,8 @@ def without_master(share: float, more: str) -> Line:
 
 def service_of_host(part: Report) -> Line:
     more = "hits {hit_ratio:.2%}, {short_matches} short matches, {failed_saves} failed saves"
-    return without_master(part["share_without_master"], more.format(**part))
+    is_met, text = without_master(part["share_without_master"], more.format(**part))
+    return is_met and part["hit_ratio"] == 1 and not part["short_matches"], text
 
 
 def describe_host(host: Report) -> Iterator[Line]:

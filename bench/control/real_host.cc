@@ -134,11 +134,12 @@ Report RealHost::measure_fault() {
   return read_at_full_rate(blocks_for_fault_);
 }
 
-// A short one has run out of time, which is a miss and no wrong answer.
+// Inexact, as an engine's is. A short one may have run out of time, and is counted apart.
 Result<Duration> RealHost::match(const Chain& chain) {
   const std::vector<Key> keys(chain.keys.begin(), chain.keys.end());
   const Time start = Clock::now();
-  const Result<size_t> length = testbed_->client(Testbed::kReaderHost).match(keys);
+  const Result<size_t> length =
+      testbed_->client(Testbed::kReaderHost).match(keys, kDefaultTimeout, {.exact = false});
   const Duration wait = Clock::now() - start;
   wrong_matches_ += length && *length > chain.saved ? 1 : 0;
   if (!length || *length != chain.saved) {

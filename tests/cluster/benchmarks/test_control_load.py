@@ -68,7 +68,7 @@ class Prompts:
         store = self._random.choice(self._stores)
         recent = range(self._saved - 1500, self._saved)
         keys = [str(key) for key in self._random.sample(recent, prefix)]
-        store.match(keys + self._next_keys(tail), timeout=PATIENCE)
+        store.match(keys + self._next_keys(tail), timeout=PATIENCE, exact=False)
         if takes_views:
             for view in store.restore(keys, timeout=PATIENCE):
                 self.local_hits += view.was_local
