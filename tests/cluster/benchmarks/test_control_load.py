@@ -114,9 +114,8 @@ def test_a_request_costs_what_a_real_owners_does(
     synthetic["call_frames"] = with_small_blocks["call_frames"]
     kinds = ["keys_for_mirrors", "read", "put", "eviction", "call_frames"]
     real = {kind: sent[kind] / REQUESTS for kind in kinds}
-    print(sent, synthetic)
     # Leaders get only the keys that their mirrors were late for.
-    assert synthetic["probe"] == pytest.approx(sent["probe"] / REQUESTS, abs=0.25 * PREFIX)
+    assert synthetic["probe"] == pytest.approx(sent["probe"] / REQUESTS, abs=0.1 * PREFIX)
     if not takes_views:  # How many values are hot, and so need grants, depends on the pace.
         assert synthetic["read"] == pytest.approx(real.pop("read"), abs=0.25 * PREFIX)
     assert {kind: synthetic[kind] for kind in real} == pytest.approx(real, rel=0.25)

@@ -1,0 +1,30 @@
+# Measuring mirrors at 600 hosts on one machine
+
+**The problem.** The aims for mirrors hold at 600 hosts' load, which only synthetic owners can make on one machine. Those have no data port. So leaders
+would have named them as mirrors and passed them over one by one, for ever. And a real owner among them reaches under a quarter of its peers, calls itself
+[cut off](cut-off-owners.md), and offers its copies to owners that cannot take them.
+
+## Who the mirrors are
+
+| Option | Why not, or why |
+|---|---|
+| Each synthetic owner gets a transport and a mirror's tables | It needs no change to the product. But by our count the transports and their links take nearly all of a process's 20,000 descriptors at 600 owners, and far more at 2,000. The answers would also come from a process full of load, with no owner's core around them. Not built. |
+| Synthetic owners say that they are cut off, which is true | No leader enlists those. But their copies then count as missing, and repairs begin after a minute. Not built. |
+| They register as `cache_only` | Real owners leave those alone, but the shards move every value off them. Not built. |
+| **Real owners are the mirrors** | It costs the product two words: `Fill::declines_tables`, and an empty address for an owner without a data port. |
+
+There is one real owner for each 25 synthetic ones. So at 600 hosts a mirror has four shards and not one, and with a quarter of the lookups it gets the questions of one.
+
+## What the figures leave out
+
+- A real owner has 23 peers, and not 599, so its links are all warm.
+- The synthetic owners of one thread share their links to the mirrors. A mirror has some ten askers' links and not 600, and sees some questions in a batch.
+- Leaders pass uses on to synthetic holders, which do nothing with them.
+- The real host's gets are single blocks with no `match` before them, which is the worst case for the lookup's share.
+
+## Wrong guesses
+
+- *A value is absent once its evictor has been told.* The evictor and the mirrors are told at once, so a mirror may still have it, and rightly: no client has been
+  answered. The checker allows that for one lease after an eviction, and never after a delete or an overwrite.
+- *`match` asks no master.* An exact one does, for each key that is missing, and exact is the default. The first run had 89% of reads without a master, and
+  a ninth of its reads are matches. Engines match inexactly.
