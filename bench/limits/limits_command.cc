@@ -8,8 +8,8 @@ namespace poolkv::bench {
 namespace {
 
 constexpr uint64_t kTcpSizes[] = {256 * kKiB, kMiB, 8 * kMiB, 32 * kMiB, 256 * kMiB};
-constexpr unsigned kTcpStreams[] = {1, 4, 16};
-constexpr uint64_t kLeastBytesOnStream = 256 * kKiB;
+constexpr unsigned kTcpStreams[] = {1, 2, 4, 16, BareTcp::kMaxStreams};
+constexpr uint64_t kLeastBytesOnStream = 128 * kKiB;
 
 void add_tcp(Duration length, Report& report) {
   BareTcp bare;

@@ -4,8 +4,10 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr Duration kUntilReported = 1s;  // Owners' counts come with their heartbeats.
-constexpr uint64_t kBarePieceBytes = 512 * kMiB;
+constexpr Duration kUntilReported = 1s;     // Owners' counts come with their heartbeats.
+constexpr uint64_t kBarePieceBytes = kGiB;  // Large, since each waits for its slowest stream.
+// A restore takes up to `protocol::kMostStreams`, so the yardstick must have no fewer.
+constexpr unsigned kBareStreams[] = {4, 8, 16, 24, BareTcp::kMaxStreams};
 
 Result<uint64_t> count_evictions(const local::Cluster& cluster) {
   std::this_thread::sleep_for(kUntilReported);
@@ -61,7 +63,7 @@ Result<> measure_long_prefix(Testbed& testbed, BareTcp& bare, uint32_t blocks, R
   report.set("prefix.bytes", bytes);
   report.set("prefix.gb_per_second", ratio(bytes, in_seconds(*wait) * 1e9));
   report.set("prefix.evictions", *after - *before);
-  for (const unsigned streams : {4, 8, 16}) {
+  for (const unsigned streams : kBareStreams) {
     Report row;
     row.set("streams", streams);
     row.set("sealed_gb_per_second", bare_gb_per_second(bare, bytes, streams, Sending::kSealed));
