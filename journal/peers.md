@@ -92,6 +92,8 @@ Eight threads in place of the default four gave no better p99 at full size, and 
 Its help gives `slab_chunk_max` in kilobytes, but this version takes bytes: with `64` it starts, and
 then answers no put. Check that when the version changes.
 
+With TLS it is in [another entry](encrypted-figures.md#memcached-with-tls).
+
 ### Valkey 9.1.2
 
 | | Run | p99 | Byte hits | GB per core-second |

@@ -1,4 +1,4 @@
-"""Measures one round: every workload on every store in turn, and then poolkv's parts."""
+"""Measures the parts of a round: each workload on every store in turn, and then poolkv alone."""
 
 import json
 import math
@@ -8,13 +8,56 @@ import sys
 import time
 from pathlib import Path
 
-from bench.main_job import OTHERS, REPLAY, REPLAYS, SMALL, BrokeOff, Report, report_of
-from bench.results.record import POOLKV, STORES, Cold, Limits, Machine, Masters, Replay, Round
+from bench.main_job import (
+    AGENTS,
+    OTHERS,
+    REPLAY,
+    REPLAYS,
+    SMALL,
+    BrokeOff,
+    Report,
+    describe_replay,
+    report_of,
+)
+from bench.results.aims import Aim, aims_of_cold, aims_of_masters, aims_of_prefix, aims_of_workload
+from bench.results.record import (
+    MEMCACHED,
+    MEMCACHED_TLS,
+    OTHER_PARTS,
+    PLAIN,
+    POOLKV,
+    STORES,
+    WIDE,
+    Cold,
+    Limits,
+    Machine,
+    Masters,
+    Prefix,
+    Replay,
+    Replays,
+)
 
 MIB = 1 << 20
 # The traces on which the aims were set have their own loads. Any other gets about the same.
 FLAGS_BY_TRACE = dict(REPLAYS[case] for case in ("agents-fast", "conversations-fast"))
 SECONDS, BLOCKS_PER_SECOND = 9, 22_000
+# What --store calls them, unless that is their name in lower case.
+KINDS = {POOLKV: "poolkv-copies", PLAIN: "poolkv-plain", MEMCACHED_TLS: "memcached-tls"}
+JUDGING_STORES = (POOLKV, PLAIN, MEMCACHED, MEMCACHED_TLS)  # The others are slower than memcached.
+
+
+def workloads_of(traces: list[Path]) -> dict[str, list[str]]:
+    """The flags of each."""
+    workloads = {"chat": REPLAYS["chat"][1].split()}
+    for trace in traces:
+        if trace.stem in workloads or trace.stem in OTHER_PARTS or trace.stem.endswith(WIDE):
+            raise ValueError(f"give {trace} another name, since {trace.stem} means something else")
+        workloads[trace.stem] = flags_for(trace)
+    for trace in traces:
+        if trace.name == AGENTS:
+            flags = REPLAYS["agents-wide"][1].split()
+            workloads[trace.stem + WIDE] = [*flags, "--trace", str(trace)]
+    return workloads
 
 
 def flags_for(trace: Path) -> list[str]:
@@ -95,9 +138,15 @@ def cold_in(copies: Report, full_rate: Report) -> Cold:
     )
 
 
+def prefix_in(report: Report) -> Prefix:
+    prefix = report["prefix"]
+    bare = max(row["sealed_gb_per_second"] for row in prefix["bare"])
+    return Prefix(prefix["gb_per_second"], bare)
+
+
 def limits_in(report: Report) -> Limits:
     def best_ms(size: int) -> float:
-        return min(float(r["copy_us"]["p50"]) for r in report["tcp"] if r["bytes"] == size) / 1e3
+        return min(float(r["sealed_us"]["p50"]) for r in report["tcp"] if r["bytes"] == size) / 1e3
 
     sizes = sorted({row["bytes"] for row in report["tcp"]})
     return Limits(
@@ -108,39 +157,56 @@ def limits_in(report: Report) -> Limits:
 
 
 class Bench:
-    def __init__(self, program: str) -> None:
+    """It tells what it finds on the standard error, with each aim beside its figure."""
+
+    def __init__(self, program: str, workloads: dict[str, list[str]], all_peers: bool) -> None:
         self._program = program
+        self._workloads = workloads
+        self._all_peers = all_peers
         self._start = time.monotonic()
 
-    def measure_round(self, commit: str, traces: list[Path]) -> Round:
-        workloads = {"chat": REPLAYS["chat"][1].split()} | {t.stem: flags_for(t) for t in traces}
-        if len(workloads) <= len(traces):
-            raise ValueError("give each trace a name of its own, other than chat")
-        replays = {name: self._replay(name, flags) for name, flags in workloads.items()}
-        limits = limits_in(self._case("limits"))
-        cold = cold_in(self._case("copies"), self._case("full-rate"))
-        masters = masters_in(self._case("control"))
-        return Round(commit, this_machine(), replays, masters, cold, limits)
+    def measure(self, part: str) -> object:
+        """The figures for its record."""
+        match part:
+            case "limits":
+                return limits_in(self._case("limits"))
+            case "cold":
+                cold = cold_in(self._case("copies"), self._case("full-rate"))
+                self._judge(aims_of_cold([cold]))
+                return cold
+            case "prefix":
+                prefix = prefix_in(self._case("prefix"))
+                self._judge(aims_of_prefix([prefix]))
+                return prefix
+            case "masters":
+                masters = masters_in(self._case("control"))
+                self._judge(aims_of_masters([masters]))
+                return masters
+        stores = STORES if self._all_peers and not part.endswith(WIDE) else JUDGING_STORES
+        runs: Replays = {store: self._replay(part, store) for store in stores}
+        self._judge(aims_of_workload(part, [runs]))
+        return runs
 
     def _say(self, text: str) -> None:
         print(f"{time.monotonic() - self._start:3.0f} s {text}", file=sys.stderr, flush=True)
 
-    def _replay(self, workload: str, flags: list[str]) -> dict[str, Replay]:
-        runs = {}
-        for store in STORES:
-            self._say(f"{workload} {store}")
-            kind = "poolkv-copies" if store == POOLKV else store.lower()
-            try:
-                report = report_of([self._program, *REPLAY.split(), *flags, "--store", kind])
-            except BrokeOff as error:
-                if store == POOLKV:
-                    raise
-                self._say(str(error))
-                continue
-            if not report["ideal_lru_byte_hit_ratio"]:
-                raise ValueError(f"{workload} reads no block again, so no store would get a hit")
-            runs[store] = replay_in(report)
-        return runs
+    def _judge(self, aims: list[Aim]) -> None:
+        for aim in aims:
+            print(f"  {aim.what} {aim.verdict()}", file=sys.stderr, flush=True)
+
+    def _replay(self, workload: str, store: str) -> Replay | None:
+        flags = [*self._workloads[workload], "--store", KINDS.get(store, store.lower())]
+        try:
+            report = report_of([self._program, *REPLAY.split(), *flags])
+        except BrokeOff as error:
+            if store == POOLKV:
+                raise
+            self._say(f"{workload} on {store} {error}")
+            return None
+        if not report["ideal_lru_byte_hit_ratio"]:
+            raise ValueError(f"{workload} reads no block again, so no store would get a hit")
+        self._say(f"{workload} on {store}: {describe_replay(report)}")
+        return replay_in(report)
 
     def _case(self, name: str) -> Report:
         self._say(name)
