@@ -256,6 +256,7 @@ Safeguard named(std::string_view name) {
       {"quorum-term", Safeguard::kQuorumTerm},
       {"mirrors-miss-is-inexact", Safeguard::kMirrorsMissIsInexact},
       {"fresh-mirror-answer", Safeguard::kFreshMirrorAnswer},
+      {"leave-crowds-to-leader", Safeguard::kLeaveCrowdsToLeader},
       {"probe-quiet-masters", Safeguard::kProbeQuietMasters},
       {"give-up-without-quorum", Safeguard::kGiveUpWithoutQuorum},
       {"fresh-quorum", Safeguard::kFreshQuorum},

@@ -261,6 +261,7 @@ enum class Safeguard {
   kMissNeedsOneLineup,       // and only if they name that lineup.
   kMirrorsMissIsInexact,     // Even then it is no not-found.
   kFreshMirrorAnswer,        // A read takes only answers that were asked for after it began.
+  kLeaveCrowdsToLeader,      // Mirrors send only a few hosts to fetch one value into their pools.
   kProbeQuietMasters,        // A leader that stops is found out though no lookup waits for it.
   kListOnlySettled,          // A leader lists no record whose key is unsettled,
   kWithholdUnsettled,        // and has the mirrors abstain on it.

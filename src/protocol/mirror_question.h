@@ -16,7 +16,7 @@ inline constexpr size_t kMaxQuestionKeys = 1024;
 struct AskMirror {
   Incarnation sender{};
   QuestionId id{};
-  bool tells_holders = false;  // Of these uses. The reader asks that of one of a shard's mirrors.
+  bool tells_holders = false;  // It reports these uses. A reader asks that of one mirror.
   // The values are to be fetched into a pool, without a place in the leader's tree of relays. So
   // the mirror abstains for all but the first few such readers of a value.
   bool is_for_pool = false;

@@ -57,6 +57,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests MirrorReadsTest.AMissNeedsTheWhole* MirrorReadsTest.AMissNeedsTheLineup*
                     MirrorReadsTest.AMissIsNo* MirrorReadsTest.AnOwnerWithout*
                     MirrorReadsTest.ALeaderThatStops* MirrorReadsTest.AnOwnerGivesUp*)
+  list(APPEND safeguards fresh-mirror-answer leave-crowds-to-leader)
+  list(APPEND tests LateLeaders.AMirrorsAnswerServes* LateLeaders.ACrowd*)
   list(APPEND safeguards withhold-leases)
   list(APPEND tests BorrowedBudgets.*)
   list(APPEND safeguards evict-for-copies)

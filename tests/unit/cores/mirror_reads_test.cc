@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "base/format_mark.h"
 #include "newest_format.h"
 #include "owner/core/metadata/chain_probes.h"
 #include "protocol/timing.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::owner {
 namespace {
@@ -270,6 +272,72 @@ TEST_F(MirrorReadsTest, AnOwnerGivesUpOnlyOnceItHasAskedTheMastersInVain) {
   EXPECT_TRUE(links_.lacks_quorum(kShard));
   check_in();
   EXPECT_FALSE(links_.lacks_quorum(kShard));
+}
+
+// Fetches into the pool, on hosts that hear nothing more from the master.
+class LateLeaders : public testing::Test {
+ protected:
+  static constexpr Digest kKey{1, 1};
+  static constexpr Digest kMissing{2, 2};
+  static constexpr GroupId kShard{1};
+  static constexpr size_t kHosts = 16;
+
+  void SetUp() override {
+    ASSERT_TRUE(rig_.put_and_get(kKey));
+    rig_.pass(2s);
+    for (size_t host = 0; host < kHosts; ++host) {
+      rig_.set_latency(host, 1h);
+    }
+  }
+
+  protocol::Read read_of(const Digest& key, bool is_exact, uint64_t id = 1) const {
+    return {.id = protocol::RequestId{id},
+            .deadline = rig_.now() + 60ms,
+            .mode = is_exact ? protocol::ReadMode::kEach : protocol::ReadMode::kPrefix,
+            .budget_bytes = kMiB,
+            .keys = {key},
+            .is_exact = is_exact};
+  }
+
+  protocol::ReadStatus status_of(size_t host, const protocol::Read& read) {
+    return std::get<protocol::ReadDone>(rig_.call(host, read).value()).results.at(0).status;
+  }
+
+  Rig rig_{kHosts};
+};
+
+TEST_F(LateLeaders, MirrorsEndARestoreButNoGet) {
+  EXPECT_EQ(status_of(0, read_of(kMissing, /*is_exact=*/false)), protocol::ReadStatus::kMissing);
+  EXPECT_EQ(status_of(0, read_of(kMissing, /*is_exact=*/true)), protocol::ReadStatus::kNoQuorum);
+}
+
+TEST_F(LateLeaders, ACrowdWaitsForItsTreeAndMakesNoPullInVain) {
+  const uint64_t pulls_before = rig_.pulls();
+  const uint64_t serves_before = rig_.serves();
+  for (size_t host = 0; host < kHosts; ++host) {
+    rig_.owner(host).on_request(WorkerId{100}, read_of(kKey, /*is_exact=*/true), rig_.now());
+  }
+  rig_.pass(100ms);
+  EXPECT_GE(rig_.serves() - serves_before, ReaderCap::kMostReaders);
+  EXPECT_EQ(rig_.pulls() - pulls_before, rig_.serves() - serves_before);
+}
+
+TEST_F(LateLeaders, AMirrorsAnswerServesNoReadThatBeganAfterItsQuestion) {
+  constexpr Incarnation kMirror{99};  // The test answers for it.
+  constexpr LogIndex kVersion{1000};
+  Owner& owner = rig_.owner(0);
+  const protocol::FromMaster lineup = protocol::ShardReply{kShard, owner.links().epoch(kShard),
+                                                           protocol::Lineup{kVersion, {kMirror}}};
+  ASSERT_TRUE(owner.on_master_batch(rig_.link_of(0), encode(lineup, kNewestFormat), rig_.now()));
+  rig_.request(read_of(kMissing, /*is_exact=*/false, 1));
+  rig_.pass(3ms);
+  rig_.request(read_of(kMissing, /*is_exact=*/false, 2));
+
+  const protocol::PeerNote miss = protocol::MirrorAnswer{
+      kMirror, protocol::QuestionId{1}, {protocol::Absent{}}, {{kShard, kVersion}}};
+  owner.on_note(kMirror, encode_marked(miss, kNewestFormat), rig_.now());
+  rig_.pass(1ms);
+  EXPECT_EQ(raw(std::get<protocol::ReadDone>(rig_.reply().value()).id), 1U);
 }
 
 }  // namespace

@@ -69,6 +69,11 @@ protocol::Vote Mirror::judge(const protocol::AskMirror& ask, const Digest& key, 
   if (last_judged_.are_all_away) {
     return protocol::Abstains{};  // Only the leader knows whether it is lost, or who else has it.
   }
+  // The holders would turn it away, after it had made room and spent its budget for retries.
+  if (ask.is_for_pool && !pool_readers_.admits(entry->value().id, ask.sender, now) &&
+      enforced(Safeguard::kLeaveCrowdsToLeader)) {
+    return protocol::Abstains{};
+  }
   if (ask.tells_holders && waiting_uses_ < kMostWaitingUses && shard.touches.is_news(key, now) &&
       enforced(Safeguard::kMirrorReportsUses)) {
     uses_[id].push_back({key, entry->holders(), ask.sender});

@@ -7,6 +7,7 @@
 
 #include "base/spinning_mutex.h"
 #include "owner/core/mirror/mirror_table.h"
+#include "owner/core/read/reader_cap.h"
 #include "protocol/mirror_feed.h"
 #include "protocol/mirror_question.h"
 #include "protocol/recent_touches.h"
@@ -79,6 +80,7 @@ class Mirror {
   std::vector<Shard> shards_;  // By id.
   KnownHolders holders_;
   JudgedHolders last_judged_;
+  ReaderCap pool_readers_;
   std::map<GroupId, std::vector<protocol::Use>> uses_;
   std::atomic<size_t> waiting_uses_ = 0;
   uint64_t questions_ = 0;

@@ -10,8 +10,8 @@
 
 namespace poolkv::owner {
 
-// Quorum reads build no fan-out tree, and would send every reader of a hot value to its holders.
-// So a holder serves only the first few that come this way. The rest wait for a leader.
+// Quorums and mirrors build no fan-out tree, and would send every reader of a hot value to its
+// holders. So only the first few that come this way are served. The rest wait for a leader.
 class ReaderCap {
  public:
   static constexpr size_t kMostReaders = 4;  // As many as a tree sends to any owner.
