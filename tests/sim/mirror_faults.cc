@@ -9,6 +9,7 @@ void Nemesis::strike_at_mirrors() {
       &Nemesis::pause_mirrors,           &Nemesis::end_mirrors,
       &Nemesis::break_mirrors_links,     &Nemesis::fail_over_amid_changes,
       &Nemesis::fail_over_amid_changes,  &Nemesis::fail_over_behind_mirrors,
+      &Nemesis::delay_mirrors_answers,
   };
   if (const std::optional<Aim> aim = aim_at_mirrors()) {
     (this->*kFaults[world_.random.below(kFaults.size())])(*aim);
@@ -78,6 +79,15 @@ void Nemesis::cut_mirrors_from_readers(const Aim& aim) {
   cut_data_links(
       [&](const OwnerProcess& owner) { return std::ranges::count(aim.mirrors, &owner) > 0; });
   undo_later("cut " + aim.names() + " from their readers", [this] { cluster_.network.heal(); });
+}
+
+// The reader's leader is late too, so it waits for them, and keeps a lineup that may grow old.
+void Nemesis::delay_mirrors_answers(const Aim& aim) {
+  const OwnerProcess& reader = any_owner();
+  cluster_.network.cut(reader, *aim.leader);
+  cluster_.network.slow_down(reader, world_.between(2ms, 150ms));
+  hurry_workers(100ms);
+  undo_later("delay the mirrors' answers to " + reader.name(), [this] { cluster_.network.heal(); });
 }
 
 void Nemesis::pause_mirrors(const Aim& aim) {

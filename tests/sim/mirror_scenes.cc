@@ -3,6 +3,8 @@
 
 namespace poolkv::sim {
 
+using protocol::ReadMode;
+
 namespace {
 
 constexpr Duration kTimeToMatch = 20ms;  // Far less than any lease has left.
@@ -10,9 +12,10 @@ constexpr Duration kTimeToDropAMirror = 1500ms;
 
 }  // namespace
 
-void Worker::match(const std::vector<Digest>& chain, Duration timeout) {
+void Worker::read_chain(const std::vector<Digest>& chain, ReadMode mode, Duration timeout) {
   const protocol::Read request{.deadline = owner_.clock() + timeout,
-                               .mode = protocol::ReadMode::kProbePrefix,
+                               .mode = mode,
+                               .budget_bytes = kGiB,
                                .keys = chain,
                                .is_exact = false};
   call(request, [=, this, floors = floors_of(chain),
@@ -21,7 +24,7 @@ void Worker::match(const std::vector<Digest>& chain, Duration timeout) {
     for (size_t index = 0; index < chain.size(); ++index) {
       const protocol::ReadResult& result = std::get<protocol::ReadDone>(reply).results.at(index);
       if (result.status == protocol::ReadStatus::kMissing) {
-        cluster_.oracle.saw_inexact_miss(chain[index], began, "a match on " + owner_.name());
+        cluster_.oracle.saw_inexact_miss(chain[index], began, "a read on " + owner_.name());
         succeeded_ = false;
       } else {
         on_read(chain[index], floors[index], result);
@@ -30,11 +33,15 @@ void Worker::match(const std::vector<Digest>& chain, Duration timeout) {
   });
 }
 
-void Simulation::await_mirrors() {
+void Simulation::try_the_mirrors() {
+  static constexpr std::array kScenes{
+      &Simulation::restore_without_masters, &Simulation::save_beside_a_lost_mirror,
+      &Simulation::save_twice_behind_deaf_mirrors, &Simulation::overtake_a_mirrors_answer};
   await([this] {
     const bool are_attached = std::ranges::all_of(workers_, &Worker::is_attached);
     return are_attached ? mirror_audit_.what_is_amiss() : "a worker has no owner";
   });
+  (this->*kScenes[world_.random.below(kScenes.size())])();
 }
 
 // Neither a leader nor a quorum answers, and every host still finds every value.
@@ -48,7 +55,7 @@ void Simulation::restore_without_masters() {
   world_.log("pausing all masters");
   std::ranges::for_each(masters_, &Process::pause);
   for (Worker& worker : workers_) {
-    worker.match(chain, kCalmTimeout);
+    worker.read_chain(chain, ReadMode::kProbePrefix, kCalmTimeout);
   }
   world_.run_for(kTimeToMatch);
   for (const Worker& worker : workers_) {
@@ -78,7 +85,7 @@ void Simulation::save_beside_a_lost_mirror() {
     writer.put({key}, /*pin=*/false, /*if_absent=*/world_.chance(0.5), kCalmTimeout);
     await_idle(writer);
     Worker& reader = any_other_worker();
-    reader.match({key}, kCalmTimeout);
+    reader.read_chain({key}, ReadMode::kProbePrefix, kCalmTimeout);
     await_idle(reader);
     world_.run_for(world_.between(0ms, 100ms));
   }
@@ -89,6 +96,65 @@ void Simulation::save_beside_a_lost_mirror() {
   // A leader is more patient with a mirror that has no partner to compare it with.
   world_.require(mirrors.size() == 1 || what_names_it().empty(), what_names_it());
   await(what_names_it);
+  network_.heal();
+  await([this] { return what_is_unhealed(); });
+}
+
+// A key that has no value, and the first worker of a host that does not mirror it, if there is one.
+std::optional<std::pair<Digest, size_t>> Simulation::empty_key_and_bystander() {
+  const Digest key = keys_.cold[world_.random.below(keys_.cold.size())];
+  workers_.front().erase({key}, kCalmTimeout);
+  await_success(workers_.front(), "a delete");
+  const std::vector<OwnerProcess*> mirrors =
+      mirror_audit_.mirrors_of(shard_of(key, settings_.shards));
+  const auto bystander = std::ranges::find_if(workers_, [&](const Worker& worker) {
+    return std::ranges::count(mirrors, &worker.owner()) == 0;
+  });
+  return bystander != workers_.end()
+             ? std::optional(std::pair(key, static_cast<size_t>(bystander - workers_.begin())))
+             : std::nullopt;
+}
+
+// The first put is committed, and waits for the mirrors. The second finds its value.
+void Simulation::save_twice_behind_deaf_mirrors() {
+  const auto stage = empty_key_and_bystander();
+  if (!stage) {
+    return;
+  }
+  const auto [key, bystander] = *stage;
+  world_.log("deafening the mirrors of " + to_hex(key));
+  for (const OwnerProcess* mirror : mirror_audit_.mirrors_of(shard_of(key, settings_.shards))) {
+    for (const MasterProcess* master : cluster_.master_hosts()) {
+      network_.cut(*master, *mirror);
+    }
+  }
+  for (const size_t index : {bystander, bystander + 1}) {
+    workers_[index].put({key}, /*pin=*/false, /*if_absent=*/true, kCalmTimeout);
+    world_.run_for(world_.between(1ms, 100ms));
+  }
+  network_.heal();
+  await([this] { return what_is_unhealed(); });
+}
+
+// A restore's lookup is lost, and the mirrors' misses are slow. A later restore joins that lookup.
+void Simulation::overtake_a_mirrors_answer() {
+  const auto stage = empty_key_and_bystander();
+  if (!stage) {
+    return;
+  }
+  const auto [key, bystander] = *stage;
+  const OwnerProcess& host = workers_[bystander].owner();
+  Worker& writer = *std::ranges::find_if(
+      workers_, [&](const Worker& worker) { return &worker.owner() != &host; });
+  world_.log("cutting " + host.name() + " from the masters, and slowing its peers' answers");
+  cut_from_masters(host);
+  network_.slow_down(host, 150ms);
+  workers_[bystander].read_chain({key}, ReadMode::kPrefix, kCalmTimeout);
+  world_.run_for(20ms);
+  writer.put({key}, /*pin=*/false, /*if_absent=*/false, kCalmTimeout);
+  world_.run_for(100ms);
+  workers_[bystander + 1].read_chain({key}, ReadMode::kPrefix, kCalmTimeout);
+  world_.run_for(100ms);
   network_.heal();
   await([this] { return what_is_unhealed(); });
 }

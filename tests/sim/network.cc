@@ -24,7 +24,8 @@ Duration Network::latency() {
 
 void Network::send(const Process& from, Process& to, Action arrive) {
   if (!is_cut(from, to) && !loses()) {
-    to.after(latency(), std::move(arrive));
+    const auto lag = lags_.find(&to);
+    to.after(latency() + (lag != lags_.end() ? lag->second : 0s), std::move(arrive));
   }
 }
 

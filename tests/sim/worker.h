@@ -40,8 +40,8 @@ class Worker {
 
   void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout,
             protocol::Direct direct = protocol::Direct::kNo);
-  // An inexact one, as an engine makes. It succeeds only if all of the chain is found.
-  void match(const std::vector<Digest>& chain, Duration timeout);
+  // An inexact `match` or restore, as an engine makes. It succeeds only with all of the chain.
+  void read_chain(const std::vector<Digest>& chain, protocol::ReadMode mode, Duration timeout);
   // In rounds, each of which begins where the last one ended. It succeeds only with every block.
   void stream(std::vector<Digest> chain, Duration timeout);
   // Only the keys of the first one's namespace.
