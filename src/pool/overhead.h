@@ -16,13 +16,13 @@ constexpr uint64_t workers_allowance(uint64_t pool_bytes) {
 }
 
 // For the tables of the shards that it mirrors, at 72 bytes a record. In a fleet of few hosts those
-// have about as many records as it has copies, and at 600 hosts six times as many. So they may also
-// take what its empty slots leave of `overhead`, and a part of what its disk's rows are allowed.
+// have about as many records as it has copies, and at 600 hosts six times as many. So beside their
+// own share they may take what empty slots leave of `overhead`, and some for each row of its disk.
 constexpr uint64_t mirror_allowance(uint64_t pool_bytes, uint64_t copies, uint64_t disk_rows) {
   constexpr uint64_t kBytesPerDiskRow = 150;
   const uint64_t empty_slots =
       slot_limit(pool_bytes) - std::min<uint64_t>(copies, slot_limit(pool_bytes));
-  return 32 * kMiB + std::min(pool_bytes / 512, 160 * kMiB) + empty_slots * kRecordBytesPerSlot +
+  return 32 * kMiB + pool_bytes / 144 + empty_slots * kRecordBytesPerSlot +
          disk_rows * kBytesPerDiskRow;
 }
 
@@ -35,11 +35,11 @@ constexpr uint64_t overhead(uint64_t pool_bytes) {
          workers_allowance(pool_bytes) + kMostSpoolBytes;
 }
 
-// The Helm chart allows a sixteenth and 1 GiB, and accepts no limit below an 18th and 832 MiB. The
+// The Helm chart allows a sixteenth and 1 GiB, and accepts no limit below that less 192 MiB. The
 // program itself needs some of either.
 constexpr bool fits_the_chart(uint64_t pool_bytes) {
   return overhead(pool_bytes) + 256 * kMiB <= pool_bytes / 16 + kGiB &&
-         overhead(pool_bytes) + 64 * kMiB <= pool_bytes / 18 + 832 * kMiB;
+         overhead(pool_bytes) + 64 * kMiB <= pool_bytes / 16 + 832 * kMiB;
 }
 static_assert(fits_the_chart(kMiB) && fits_the_chart(kGiB) && fits_the_chart(8 * kGiB) &&
               fits_the_chart(64 * kGiB) && fits_the_chart(8192 * kGiB));

@@ -46,9 +46,9 @@ def add_credentials(api, namespace, folder, *roles):
         ("image.repository=", "run `make image`"),
         ("owners.pool=64GB", "such as 64Gi"),
         ("owners.pool=64", "such as 64Gi"),
-        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 70008Mi"),
-        ("owners.pool=64Gi,owners.memoryLimit=68Gi", "give at least"),  # An owner needs 69,706 MiB.
-        ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,806.
+        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 70464Mi"),
+        ("owners.pool=64Gi,owners.memoryLimit=68Gi", "give at least"),  # An owner needs 70,193 MiB.
+        ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,845.
         ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
         ("owners.dataCipher=gcm", "dataCipher"),
         ("owners.socketFolder=/run", "such as /run/poolkv"),

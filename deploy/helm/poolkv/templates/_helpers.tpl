@@ -48,7 +48,7 @@ app.kubernetes.io/component: {{ last . }}
 {{- with .Values.owners.memoryLimit -}}
 {{- $limit = int64 (include "poolkv.mebibytes" (list "owners.memoryLimit" .)) -}}
 {{- /* With less, an owner would refuse to start (src/pool/overhead.h). */ -}}
-{{- $least := add $pool (div $pool 18) 832 $disk -}}
+{{- $least := add $pool (div $pool 16) 832 $disk -}}
 {{- if lt $limit $least -}}
 {{- fail (printf "owners.memoryLimit is %s, and the pool of %s counts towards it; give at least %dMi, leave it empty, or choose a smaller owners.pool" . $.Values.owners.pool $least) -}}
 {{- end -}}
