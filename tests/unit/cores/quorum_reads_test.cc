@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "owner/core/read/reader_cap.h"
+#include "owner/core/peers/reader_cap.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv::owner {

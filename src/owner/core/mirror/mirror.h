@@ -7,7 +7,7 @@
 
 #include "base/spinning_mutex.h"
 #include "owner/core/mirror/mirror_table.h"
-#include "owner/core/read/reader_cap.h"
+#include "owner/core/peers/reader_cap.h"
 #include "protocol/mirror_feed.h"
 #include "protocol/mirror_question.h"
 #include "protocol/recent_touches.h"

@@ -3,7 +3,7 @@
 #include "owner/core/disk/loader.h"
 #include "owner/core/integrity/lost_copy_reports.h"
 #include "owner/core/metadata/lookups.h"
-#include "owner/core/read/reader_cap.h"
+#include "owner/core/peers/reader_cap.h"
 #include "owner/core/read/repair_turns.h"
 
 namespace poolkv::owner {

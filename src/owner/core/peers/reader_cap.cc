@@ -1,4 +1,4 @@
-#include "owner/core/read/reader_cap.h"
+#include "owner/core/peers/reader_cap.h"
 
 #include <algorithm>
 
