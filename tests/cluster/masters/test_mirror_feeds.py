@@ -11,7 +11,7 @@ import pytest
 from mirrors import await_mirrors, serving
 
 import poolkv
-from harness import KIB, PATIENCE, Cluster, Node, metric, payload, put_eventually, wait_until
+from harness import KIB, PATIENCE, Cluster, Node, metric, payload, put_eventually, read, wait_until
 from hosts import Hosts, masters_at
 from network import between, dropping
 
@@ -22,7 +22,7 @@ MASTERS = masters_at("m0")
 @dataclass
 class OneShard:
     mirrors: list[Node]
-    stores: list[poolkv.Client]  # On the three other owners.
+    stores: dict[str, poolkv.Client]  # On the three other owners, by name.
 
 
 @pytest.fixture
@@ -45,7 +45,8 @@ def shard(hosts: Hosts) -> OneShard:
         return all(metric(owner, 'mirror_verdicts_total{verdict="absent"}') for owner in readers)
 
     wait_until(all_take_misses, "mirrors answer every reader")
-    return OneShard([owner for owner in owners if owner.name in names], list(readers.values()))
+    stores = {owner.name: store for owner, store in readers.items()}
+    return OneShard([owner for owner in owners if owner.name in names], stores)
 
 
 @contextmanager
@@ -64,26 +65,39 @@ def save(store: poolkv.Client, key: str) -> None:
 
 
 def test_no_put_is_acknowledged_that_both_mirrors_would_miss(shard: OneShard) -> None:
-    writer, _, reader = shard.stores
+    writer, _, reader = shard.stores.values()
     with cut_from_leader(*shard.mirrors):
         put_eventually(writer, "new", b"block")
         assert is_found(reader, "new")
 
 
 def test_nor_is_a_save_that_finds_such_a_put(shard: OneShard) -> None:
-    writer, saver, reader = shard.stores
-    with cut_from_leader(*shard.mirrors), ThreadPoolExecutor() as pool:
-        put = pool.submit(put_eventually, writer, "new", b"block")
-        wait_until(lambda: saver.match(["new"], timeout=PATIENCE), "the leader has applied it")
-        save(saver, "new")
-        assert is_found(reader, "new")
-        put.result()
+    """Its holders have read it, and so know that it is theirs before the leader tells them."""
+    writer, saver, _ = shard.stores.values()
+    mirrors = {mirror.name for mirror in shard.mirrors}
+    with cut_from_leader(*shard.mirrors), ThreadPoolExecutor(32) as pool:
+        puts = []
+
+        def is_held_elsewhere(key: str) -> bool:
+            puts.append(pool.submit(put_eventually, writer, key, b"block"))
+            wait_until(lambda: writer.match([key], timeout=PATIENCE), "the leader has applied it")
+            return not mirrors & set(writer.where(key).owners)
+
+        key = next(filter(is_held_elsewhere, map(str, range(100))))
+        holders = writer.where(key).owners
+        reader = next(store for name, store in shard.stores.items() if name not in holders)
+        for name in holders:
+            assert read(shard.stores[name], key) == b"block"
+        save(saver, key)
+        assert is_found(reader, key)
+        for put in puts:
+            put.result()
 
 
 @pytest.mark.parametrize("end", ["delete", "overwrite", "clear"])
 def test_a_mirror_that_is_cut_off_gives_no_ended_value(shard: OneShard, end: str) -> None:
     """The other one is paused as the value is read, so that it cannot answer first."""
-    writer, _, reader = shard.stores
+    writer, _, reader = shard.stores.values()
     put_eventually(writer, "key", b"old")
     with cut_from_leader(shard.mirrors[0]):
         if end == "delete":
