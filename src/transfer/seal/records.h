@@ -30,6 +30,7 @@ class RecordWriter {
 class RecordReader {
  public:
   explicit RecordReader(const SealKey& key) : key_(key) {}
+  RecordReader(RecordReader&&) = default;  // A copy would point into this one's buffer.
 
   // Whether `take` can go on without more bytes. If not, they go into `room`.
   bool has_input() const;
