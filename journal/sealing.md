@@ -49,6 +49,26 @@ The trial made 64 MiB at the start. Now it grows by its misses, on the timer's t
 A chunk's header goes by a call of its own. Inside the slot it would save that call, but a slot that is used again after an early `Done` would then break the link.
 **The cork** gains nothing, and was left out.
 
+## The bottleneck now
+
+In a profile of `chat`, sealing takes 7% of the busy time and opening 3%. Wake-ups take 11%, as much as both. On the agents the cipher's share is 11%.
+
+A small program on Zen 3 seals a cold chunk into the spool in **18.5 µs, where a bare copy takes 14.6** and the cipher alone 9.2. So the sender is bound by memory.
+Without the prefetch it takes 21.0, with cached stores 23.4, and in steps of 2 or 4 KiB 21.2 and 25.7. Other distances and hints of the prefetch, and wider stores, are within 1 µs.
+
+| Three runs each, in turns | `chat`: restore p99, ms | GB a core-second | `agents-fast`: restore p99 | GB a core-second |
+|---|---|---|---|---|
+| As it is | 9.5, 9.0, 8.8 | 0.604, 0.641, 0.612 | 18.5, 18.8, 17.2 | 0.383, 0.387, 0.398 |
+| A worker sleeps for up to three chunks | 8.4, 8.5, 9.8 | 0.652, 0.647, 0.597 | 18.7, 19.1, 19.6 | 0.391, 0.401, 0.376 |
+| 1.6 times as many streams | 9.1, 8.4, 8.9 | 0.608, 0.604, 0.592 | 17.6, 18.8, 20.4 | 0.388, 0.372, 0.355 |
+| Senders preempt when they are woken | 8.9, 8.6, 8.9 | 0.636, 0.649, 0.628 | 18.0, 17.2, 17.2 | 0.395, 0.397, 0.390 |
+
+**None was kept**, since none leaves the range of equal runs. The last may gain 3%, at the cost of the engines' threads.
+We had guessed that a worker now sleeps for each chunk, since its sender is no faster than it. It does not: the first of these left the count of context switches as it was.
+
+Sealed links have 1.4 times the p99 of plain ones, which is about the ratio of their work. A slow restore's threads [often run one after another](waiting-for-cores.md), so on one machine the sender's share adds to the wait.
+Between machines it could overlap.
+
 ## Where it differs from the trial
 
 | The trial | Now | Why |

@@ -13,7 +13,7 @@ from typing import BinaryIO, NamedTuple
 import pytest
 
 import poolkv
-from direct_reads import RemoteReader, direct_counts
+from direct_reads import RemoteReader
 from harness import (
     BIN,
     KIB,
@@ -30,7 +30,7 @@ from harness import (
     wait_until,
 )
 from reboots import Start, roll
-from released import RELEASED_BIN, with_client
+from released import RELEASED_BIN, use_programs, with_client
 
 CHUNK, TAG = 256 * KIB, 16
 
@@ -137,6 +137,23 @@ def behind_a_relay(cluster: Cluster) -> Relay:
     return relay
 
 
+def reads_directly(reader: RemoteReader, sizes: list[int]) -> bool:
+    """Whether a link is lent for some of these new values. They must all come, by whatever way.
+
+    It is no restore, which may stop short if a lookup is slow, as after an owner's restart.
+    """
+    values, before = reader.save_elsewhere(sizes), reader.counts()
+    buffers = [bytearray(size) for size in sizes]
+    assert reader.store.get_many_into(values, buffers, timeout=PATIENCE) == sizes
+    assert buffers == list(values.values())
+    assert not any(reader.writer.delete_many(values, timeout=PATIENCE))
+    return bool((reader.counts() - before).keys() & {"looked_up", "hinted"})
+
+
+def await_loans(reader: RemoteReader) -> None:
+    wait_until(lambda: reads_directly(reader, [2 * CHUNK]), "a link is lent")
+
+
 def is_in_pool(owner: Node, secret: bytes) -> bool:
     files = pool_files(owner)
     assert files
@@ -153,7 +170,7 @@ def test_a_changed_chunk_ends_the_link_and_reaches_no_worker(
 
         # A holder that is kept from its core sends the read through the pool instead.
         def a_worker_has_refused_it() -> bool:
-            reader.open_links([2 * CHUNK])
+            await_loans(reader)
             [(key, value)] = reader.save_elsewhere([2 * CHUNK]).items()
             buffer, before = bytearray(len(value)), reader.counts()
             relay.tampering = TAMPERINGS[how]
@@ -189,17 +206,23 @@ def test_nor_does_it_reach_a_pool_or_count_as_a_copy(start_cluster: Start, how: 
 
 
 def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -> None:
-    """Bug 904."""
-    cluster = start_cluster(masters=1, owners=3, pool_mib=64)
-    stores, values = cluster.connect_to_all(), {}
+    """Bug 904. The last release lets pins fill the pools, and they stay through the upgrade."""
+    cluster = start_cluster(masters=1, owners=3, pool_mib=64, programs=RELEASED_BIN)
+    values = {}
     for number in range(60):
-        with suppress(poolkv.Refused):
+        with suppress(poolkv.Refused), cluster.owners[number % 3].connect() as store:
             value = payload(number, 2 * MIB)
-            stores[number % 3].put(f"pin {number}", value, pin=True, timeout=1)
+            store.put(f"pin {number}", value, pin=True, timeout=1)
             values[f"pin {number}"] = value
-    assert len(values) >= 24
+    assert len(values) >= 45
+    for node in (*cluster.masters, *cluster.owners):  # Not `roll`, which waits for free room.
+        node.stop_for_restart() if node in cluster.owners else node.terminate()
+        use_programs(node, BIN)
+        node.restart()
+        wait_until(node.is_ready, f"{node.name} is back")
+    cluster.tool("upgrade", "finish")
 
-    for store in stores:
+    for store in cluster.connect_to_all():
         buffers = [bytearray(2 * MIB) for _ in values]
         assert store.get_many_into(values, buffers, timeout=PATIENCE) == [2 * MIB] * len(values)
         assert buffers == list(values.values())
@@ -208,7 +231,7 @@ def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -
 READS_INTO_A_BUFFER = """
 import poolkv, sys
 buffer = bytearray(int(sys.argv[3]))
-poolkv.connect(sys.argv[1], timeout=60).restore_into([sys.argv[2]], [buffer], timeout=60)
+poolkv.connect(sys.argv[1], timeout=60).get_many_into([sys.argv[2]], [buffer], timeout=60)
 sys.stdout.buffer.write(buffer)
 """
 
@@ -216,23 +239,27 @@ sys.stdout.buffer.write(buffer)
 def test_a_worker_of_the_last_release_reads_through_the_pool(start_cluster: Start) -> None:
     cluster = start_cluster(masters=1, owners=2, replicas=1)
     reader = RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1))
-    reader.open_links([CHUNK])
+    await_loans(reader)
     before = reader.counts()
 
-    for key, value in reader.save_elsewhere([CHUNK] * 3).items():
-        command = sys.executable, "-c", READS_INTO_A_BUFFER, reader.owner.socket, key, str(CHUNK)
+    for key, value in reader.save_elsewhere([2 * CHUNK] * 3).items():
+        command = (
+            sys.executable,
+            "-c",
+            READS_INTO_A_BUFFER,
+            reader.owner.socket,
+            key,
+            str(len(value)),
+        )
         assert subprocess.check_output(command, env=with_client("0.3"), timeout=PATIENCE) == value
     assert (reader.counts() - before)["looked_up"] == 0
-    reader.open_links([CHUNK])
+    await_loans(reader)
 
 
 def reads_without_a_loan(cluster: Cluster, writer: int, owner: int) -> bool:
     store = cluster.connect(owner)
     reader = RemoteReader(cluster.connect(writer), cluster.owners[owner], store)
-    for _ in range(5):
-        values = reader.save_elsewhere([CHUNK, 3 * CHUNK + 1])
-        assert reader.restore(values) == values
-    return direct_counts(reader.owner.fetch("/metrics"))["looked_up"] == 0
+    return not any(reads_directly(reader, [CHUNK, 3 * CHUNK + 1]) for _ in range(5))
 
 
 def test_links_are_lent_once_an_upgrade_is_finished(start_cluster: Start) -> None:
@@ -246,7 +273,7 @@ def test_links_are_lent_once_an_upgrade_is_finished(start_cluster: Start) -> Non
     roll(cluster, BIN)
     assert reads_without_a_loan(cluster, 0, 1)
     cluster.tool("upgrade", "finish")
-    RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1)).open_links([CHUNK])
+    await_loans(RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1)))
 
 
 def test_one_owner_that_asks_for_tls_keeps_its_links_in_it(start_cluster: Start) -> None:
