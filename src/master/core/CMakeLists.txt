@@ -45,6 +45,7 @@ add_library(poolkv_master_core STATIC
   membership/roster.cc
   shard_leader/serving_leases.cc
   shard_leader/revocation_tracker.cc
+  rounds.cc
   shard.cc
   shard_leader/shard_leader.cc
   shard_leader/answers.cc

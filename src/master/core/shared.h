@@ -6,6 +6,7 @@
 #include "master/core/frontend/inbox.h"
 #include "master/core/frontend/usual_check_in_reply.h"
 #include "master/core/membership/fleet_state.h"
+#include "master/core/rounds.h"
 
 namespace poolkv::master {
 
@@ -29,7 +30,7 @@ class Host {
 
 // All that a master's threads have in common. Each part is safe for any of them.
 struct Shared {
-  Shared(Host& host, MasterId self, const FleetState& fleet, Signal& needs_round, Crew& crew)
+  Shared(Host& host, MasterId self, const FleetState& fleet, RoundSignals& needs_round, Crew& crew)
       : host(host), self(self), fleet(fleet), needs_round(needs_round), crew(crew) {}
 
   // Null if this master has never had a replica of it.
@@ -59,7 +60,7 @@ struct Shared {
   Host& host;
   const MasterId self;
   const FleetState& fleet;  // Only its calls for any thread.
-  Signal& needs_round;
+  RoundSignals& needs_round;
   Crew& crew;
   // One for every possible id, so that finding a shard takes no lock. Each is set once.
   std::vector<std::atomic<Shard*>> shards{size_t{std::numeric_limits<uint16_t>::max()} + 1};
