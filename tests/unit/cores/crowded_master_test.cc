@@ -70,5 +70,16 @@ TEST(CrowdedLeaders, AreNotJudgedByIdleMasters) {
   EXPECT_EQ(policy.usual_round_trip(), 1ms);
 }
 
+// Or its owners would keep their frames 50 ms apart for good.
+TEST(ALoneLeader, IsNotJudgedByWhatIdleMastersOnceTook) {
+  owner::HedgePolicy policy;
+  const Time now{1s};
+  for (uint64_t link = 1; link <= 5; ++link) {
+    policy.on_answer(LinkId{link}, now - (link == 1 ? 1ms : 100ms), now);
+  }
+  policy.set_leaders({LinkId{1}});
+  EXPECT_EQ(policy.usual_round_trip(), 1ms);
+}
+
 }  // namespace
 }  // namespace poolkv

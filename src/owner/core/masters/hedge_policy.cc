@@ -84,6 +84,11 @@ Duration HedgePolicy::usual_round_trip() {
   }
   std::ranges::sort(round_trips);
   usual_round_trip_ = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
+  // An idle master's round trip is measured so seldom that it may date from a fault long past.
+  const auto lone = leaders_.size() == 1 ? masters_.find(*leaders_.begin()) : masters_.end();
+  if (lone != masters_.end() && lone->second.round_trip != Duration{}) {
+    usual_round_trip_ = std::min(*usual_round_trip_, lone->second.round_trip);
+  }
   return *usual_round_trip_;
 }
 

@@ -26,7 +26,8 @@ class HedgePolicy {
   // How long to wait for this master alone. Zero while it has a lookup overdue.
   Duration delay(LinkId master, Time now);
   // The median leader's, which no minority of slow ones can move. Masters that lead nothing are
-  // quick in any overload, so they count only beside a lone leader. Zero until one has answered.
+  // quick in any overload, so they count only beside a lone leader, and only if they are quicker.
+  // Zero until one has answered.
   Duration usual_round_trip();
   Duration round_trip(LinkId master) { return masters_[master].round_trip; }
   std::optional<Time> overdue_since(LinkId master) const;
