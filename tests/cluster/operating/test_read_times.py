@@ -77,8 +77,8 @@ def test_the_first_read_from_each_owner_finds_its_link_ready(start_cluster):
     def figure(name):
         return float(re.search(rf"(?m)^poolkv_transfer_{name} (\S+)", reader.fetch("/metrics"))[1])
 
-    # To and from each peer: two lanes for reads, and one for probes or their answers.
-    wait_until(lambda: figure("connections") == 3 * 2 * 3, "the links are warm")
+    # To and from each peer: two lanes for reads, one for probes, and one for questions.
+    wait_until(lambda: figure("connections") == 3 * 2 * 4, "the links are warm")
     opened = figure("connections_opened_total")
     for index in (1, 2, 3):
         cluster.connect(index).put(f"key/{index}", b"value")

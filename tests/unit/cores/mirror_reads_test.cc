@@ -332,6 +332,7 @@ TEST_F(LateLeaders, AMirrorsAnswerServesNoReadThatBeganAfterItsQuestion) {
   rig_.request(read_of(kMissing, /*is_exact=*/false, 1));
   rig_.pass(3ms);
   rig_.request(read_of(kMissing, /*is_exact=*/false, 2));
+  rig_.pass(1ms);
 
   const protocol::PeerNote miss = protocol::MirrorAnswer{
       kMirror, protocol::QuestionId{1}, {protocol::Absent{}}, {{kShard, kVersion}}};
