@@ -1,4 +1,4 @@
-// The part of Lookups that asks mirrors: first for a chain, and second for a fetch into the pool.
+// The part of Lookups that asks mirrors: for a chain, and for fetches into the pool.
 #include "base/sabotage.h"
 #include "owner/core/metadata/lookups.h"
 
@@ -69,7 +69,7 @@ class Lookups::ChainAtMirrors final : public MirrorReads::Asker,
   const Options options_;
 };
 
-// Pending keys whose leaders are late. The lookups in flight stay so, and bring the grants later.
+// Pending keys. Their lookups in flight stay so, and bring the grants later.
 class Lookups::HedgeAtMirrors final : public MirrorReads::Asker {
  public:
   HedgeAtMirrors(Lookups& lookups, std::vector<Digest> keys)
@@ -80,7 +80,7 @@ class Lookups::HedgeAtMirrors final : public MirrorReads::Asker {
   void on_verdict(size_t position, const protocol::Vote& verdict) override {
     const bool is_miss = std::holds_alternative<protocol::Absent>(verdict);
     const Waiters served = lookups_.take(keys_[position], [&](const Waiter& waiter) {
-      return waiter.options.takes_mirror &&
+      return waiter.options.mirrors != MirrorsTurn::kNever &&
              (waiter.number <= last_waiter_ || !enforced(Safeguard::kFreshMirrorAnswer)) &&
              (!is_miss || waiter.options.takes_unsettled ||
               !enforced(Safeguard::kMirrorsMissIsInexact));
@@ -88,10 +88,17 @@ class Lookups::HedgeAtMirrors final : public MirrorReads::Asker {
     if (is_miss && !served.empty()) {
       lookups_.misses_.add(keys_[position], lookups_.context_.now);
     }
+    if (is_miss) {
+      lookups_.turn_to_leader(keys_[position]);
+    }
     lookups_.serve_without_grant(served, verdict, {.is_from_mirror = true});
   }
 
-  void on_undecided(std::vector<uint16_t> /*positions*/) override {}
+  void on_undecided(std::vector<uint16_t> positions) override {
+    for (const uint16_t position : positions) {
+      lookups_.turn_to_leader(keys_[position]);
+    }
+  }
 
  private:
   Lookups& lookups_;
@@ -109,10 +116,19 @@ void Lookups::probe(std::vector<Digest> keys, Time deadline, DoneAt done, Option
 
 void Lookups::schedule_hedge(const Digest& key, Waiter& waiter) {
   const GroupId shard = context_.shard_of(key);
-  if (mirrors_.can_ask(shard)) {
-    const bool is_leader_away = links_.leaderless_since(shard) || !links_.can_ask(shard);
-    waiter.hedge_at = context_.now + (is_leader_away ? 0s : mirrors_.patience_with_leader());
-    hedges_.emplace(waiter.hedge_at, key);
+  const bool waits = waiter.options.mirrors == MirrorsTurn::kIfLeaderIsLate &&
+                     links_.can_ask(shard) && !links_.leaderless_since(shard);
+  waiter.hedge_at = context_.now + (waits ? mirrors_.patience_with_leader() : 0s);
+  hedges_.emplace(waiter.hedge_at, key);
+}
+
+// For those who have asked the mirrors first, in vain.
+void Lookups::turn_to_leader(const Digest& key) {
+  if (Pending* pending = find(key); pending != nullptr && !pending->sent) {
+    send(key, *pending);
+    if (wants_quorum(*pending)) {
+      quorum_.watch(key);
+    }
   }
 }
 

@@ -144,9 +144,7 @@ protocol::AskMirror MirrorReads::message_for(const Inquiry& inquiry,
                                              std::span<const uint16_t> positions,
                                              bool tells_holders) {
   last_id_ = successor(last_id_);
-  // The leader hears of a read into the pool anyway.
-  const bool is_for_pool = inquiry.options.is_for_pool;
-  protocol::AskMirror message{state_.self, last_id_, tells_holders && !is_for_pool, is_for_pool};
+  protocol::AskMirror message{state_.self, last_id_, tells_holders, inquiry.options.is_for_pool};
   message.keys.reserve(positions.size());
   for (const uint16_t position : positions) {
     message.keys.push_back(inquiry.keys[position].digest);

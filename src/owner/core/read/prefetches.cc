@@ -104,7 +104,9 @@ void Prefetches::begin(uint64_t id) {
       lookups_.ask(
           {.key = key, .wants_grant = true, .is_use = true}, request.deadline,
           [this, id, position](const Answer& answer) { on_answer(id, position, answer.copy); },
-          {.takes_mirror = true, .takes_unsettled = true, .asker = run.lifetime});
+          {.mirrors = Lookups::MirrorsTurn::kIfLeaderIsLate,
+           .takes_unsettled = true,
+           .asker = run.lifetime});
     }
   }
 }
