@@ -18,6 +18,8 @@ from released import RELEASED_BIN
 Start = Callable[..., Cluster]
 Chain = dict[bytes, bytes]
 
+HOT = 'indirect_reads_total{reason="hot"}'
+
 _prompts = itertools.count()
 
 
@@ -80,6 +82,25 @@ def test_restores_ask_no_master_and_the_status_says_so(start_cluster: Start) -> 
     text = fleet.tool("status")
     assert re.search(r"for 48 of 48 shards; share of reads that needed a master [\d.]+%", text)
     assert re.search(r"(?m)^MIRRORS +LAG +SHARDS\no\d, o\d +\d+ ms +1\b", text)
+
+
+def test_a_hot_prefix_becomes_local_though_no_restore_waits_for_a_grant(
+    start_cluster: Start,
+) -> None:
+    fleet = start_cluster()
+    await_mirrors(fleet.status)
+    writer, reader, owner = fleet.connect(0), fleet.connect(3), fleet.owners[3]
+
+    def is_cached_without_waiting() -> bool:
+        chain = save_chain(writer)
+        hot, waits = metric(owner, HOT), metric(owner, "reads_by_masters_total")
+        wait_until(
+            lambda: restore(reader, chain) == chain and all(reader.contains_locally(chain)),
+            "all its blocks are here",
+        )
+        return metric(owner, HOT) >= hot + 3 and metric(owner, "reads_by_masters_total") == waits
+
+    wait_until(is_cached_without_waiting, "no mirror is late meanwhile")
 
 
 def test_a_fleet_of_one_owner_mirrors_its_own_shards(start_cluster: Start) -> None:
