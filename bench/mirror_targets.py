@@ -13,13 +13,13 @@ from bench.main_job import REPLAYS, WRONG_ANSWERS, BrokeOff, Report, report_of
 
 MOST_MS, MOST_LONG_MATCH_MS, MOST_OVER_CALM, LEAST_WITHOUT_MASTER = 1, 10, 1.25, 0.99
 
-# The masters take all of 600 hosts' writes. There are 24 mirrors where 600 hosts have 96, so a
-# quarter of the lookups gives each the questions that it would have there.
 FLEET = "control --owners 600 --masters 5 --keys 17000000 --through-pool 0.01 --duration 8"
-REAL_HOST = f"{FLEET} --lookups 0.25 --threads 9 --real-cores 9 --real-host 1 --fault-duration 6"
+REAL_HOST = f"{FLEET} --threads 8 --real-cores 10 --real-host 1 --fault-duration 6"
 CONTROL = {
-    "host-killed-leader": f"{REAL_HOST} --fault kill",
-    "host-stutter": f"{REAL_HOST} --fault stutter",
+    "host-killed-leader": f"{REAL_HOST} --lookups 0 --fault kill",
+    "host-stutter": f"{REAL_HOST} --lookups 0 --fault stutter",
+    # There are 24 mirrors where 600 hosts have 96, so each gets the questions that it would there.
+    "host-beside-lookups": f"{REAL_HOST} --lookups 0.25 --fault kill",
     "all-lookups": f"{FLEET} --threads 11 --real-cores 7",
 }
 REPLAY = "replay --owners 8 --store poolkv-copies --lookups always"
@@ -77,9 +77,11 @@ def describe_control(report: Report) -> Iterator[Line]:
     yield not step["per_second"]["refused_writes"], load.format(**rates)
     cores = "cores: masters {masters:.1f} real {real_owners:.1f} synthetic {owners:.1f}"
     yield True, f"{cores} stolen {{stolen:.1f}}".format(**step["cores"])
-    waits = " ".join(f"{kind} {ms(step['calm'][f'{kind}_us'])}" for kind in ("lookup", "put"))
-    found = f"no master {step['share_without_master']:.1%}, found {step['found_share']:.1%}"
-    yield True, f"synthetic: {waits}, {found}"
+    synthetic = f"synthetic: put {ms(step['calm']['put_us'])}"
+    if step["per_second"]["lookups"]:
+        synthetic += f", lookup {ms(step['calm']['lookup_us'])}, found {step['found_share']:.1%}"
+        synthetic += f", no master {step['share_without_master']:.1%}"
+    yield True, synthetic
     if "real_host" not in step:
         return
     yield from describe_host(step["real_host"])
@@ -97,10 +99,8 @@ def describe_fault(report: Report) -> Iterator[Line]:
     after = report["faults"][0]
     restores = after["other_hosts_restore_us"]
     yield over_calm("restore", restores, report["calm_restore_us"])
-    # All of the run's reads by masters are put down to the fault.
-    share = 1 - report["reads_by_masters"] / restores["count"]
     hits = after["other_hosts_byte_hit_ratio"] / report["calm_byte_hit_ratio"]
-    yield without_master(max(share, 0), f"hits {hits:.3f} of calm's")
+    yield without_master(report["share_without_master"], f"hits {hits:.3f} of calm's")
     yield from ((False, fault["error"]) for fault in report["faults"] if fault["error"])
 
 

@@ -134,6 +134,12 @@ std::vector<Report> Report::rows(const std::string& path) const {
   return rows;
 }
 
+Report Report::from_json(std::string_view text) {
+  Report report;
+  *report.root_ = nlohmann::ordered_json::parse(text);
+  return report;
+}
+
 std::string Report::json() const {
   return root_->dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }

@@ -40,6 +40,7 @@ class Report {
   std::vector<Report> rows(const std::string& path) const;
 
   std::string json() const;
+  static Report from_json(std::string_view text);  // Only for what `json` has given.
   // A line for each figure, and tables in columns.
   std::string text() const;
 

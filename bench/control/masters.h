@@ -8,16 +8,6 @@
 
 namespace poolkv::bench::control {
 
-// While it lives, the processes that this thread starts are kept to some cores.
-class ConfinedChildren {
- public:
-  explicit ConfinedChildren(std::span<const unsigned> cores) { confine_this_thread(cores); }
-  ~ConfinedChildren() { confine_this_thread(before_); }
-
- private:
-  std::vector<unsigned> before_ = list_cores();
-};
-
 // The masters, and the real owners, that the benchmark starts on its own machine.
 class Masters {
  public:

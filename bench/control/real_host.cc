@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "bench/common/cpu.h"
 #include "bench/common/payload.h"
 #include "bench/remote/open_loop.h"
 #include "bench/replay/stores/loopback.h"
@@ -34,14 +33,13 @@ constexpr double kPinnedShareOfPools = 0.5;  // Far from where the masters would
 
 }  // namespace
 
-size_t RealHost::blocks_for(Duration span) const {
-  return 1 + static_cast<size_t>(in_seconds(span) * kHostsGets * options_.load);
+size_t RealHost::Options::blocks_for(Duration time) const {
+  return 1 + static_cast<size_t>(in_seconds(time) * kHostsGets * load);
 }
 
-uint64_t RealHost::pool_bytes(size_t real_owners) const {
-  const uint64_t stock = blocks_for(options_.span) * kSmallBlock * (options_.has_fault ? 2 : 1) +
-                         blocks_for(options_.span / 2) * kLargeBlock +
-                         2 * kLongChainKeys * kChainsBlock;
+uint64_t RealHost::Options::pool_bytes(size_t real_owners) const {
+  const uint64_t stock = blocks_for(span) * kSmallBlock * (has_fault ? 2 : 1) +
+                         blocks_for(span / 2) * kLargeBlock + 2 * kLongChainKeys * kChainsBlock;
   const double each = ratio(stock * protocol::Settings{}.replicas, real_owners - 1);
   return (1 + static_cast<uint64_t>(each / kPinnedShareOfPools) / (64 * kMiB)) * 64 * kMiB;
 }
@@ -53,9 +51,9 @@ Result<> RealHost::stock(const local::Cluster& cluster) {
   }
   testbed_.emplace(cluster, *std::move(clients));
   for (const auto& [blocks, count, size] :
-       {std::tuple(&small_blocks_, blocks_for(options_.span), kSmallBlock),
-        std::tuple(&large_blocks_, blocks_for(options_.span / 2), kLargeBlock),
-        std::tuple(&blocks_for_fault_, blocks_for(options_.span * options_.has_fault),
+       {std::tuple(&small_blocks_, options_.blocks_for(options_.span), kSmallBlock),
+        std::tuple(&large_blocks_, options_.blocks_for(options_.span / 2), kLargeBlock),
+        std::tuple(&blocks_for_fault_, options_.blocks_for(options_.span * options_.has_fault),
                    kSmallBlock)}) {
     auto stocked = stock_blocks(count, size);
     if (!stocked) {
@@ -121,7 +119,6 @@ Result<RealHost::Chain> RealHost::save_chain(size_t saved, size_t missing) {
 }
 
 Report RealHost::measure_calm() {
-  confine_this_thread(options_.cores);
   Report report;
   report.set("small", read_at_full_rate(small_blocks_));
   report.set("large", read_at_full_rate(large_blocks_));
@@ -130,7 +127,6 @@ Report RealHost::measure_calm() {
 }
 
 Report RealHost::measure_fault() {
-  confine_this_thread(options_.cores);
   return read_at_full_rate(blocks_for_fault_);
 }
 

@@ -16,17 +16,17 @@ class RealHost {
     Duration span{};  // Of the calm at 256 KiB, and of a fault. That at 1 MiB takes half as long.
     double load = 1;  // Times the full rate.
     bool has_fault = false;
-    std::vector<unsigned> cores;
+
+    size_t blocks_for(Duration time) const;
+    uint64_t pool_bytes(size_t real_owners) const;
   };
 
   // It forks, so make it before any thread.
-  explicit RealHost(Options options) : options_(std::move(options)) {}
+  explicit RealHost(const Options& options) : options_(options) {}
 
-  uint64_t pool_bytes(size_t real_owners) const;
   // Saves all that it will read. That is quickest while the masters are idle.
   Result<> stock(const local::Cluster& cluster);
 
-  // Each of these is for a thread of its own, which it keeps to the cores.
   Report measure_calm();
   Report measure_fault();
 
@@ -39,7 +39,6 @@ class RealHost {
     size_t saved = 0;  // The rest have no values.
   };
 
-  size_t blocks_for(Duration span) const;
   Result<std::vector<StockedBlock>> stock_blocks(size_t count, uint64_t size);
   Result<Chain> save_chain(size_t saved, size_t missing);
 

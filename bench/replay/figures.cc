@@ -208,7 +208,6 @@ void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
 // A restore whose match and read both asked a master counts twice, so the share errs low.
 void add_reads(const Sample& restores, const Traffic& traffic, Report& report) {
   if (traffic.reads > 0) {
-    report.set("reads_by_masters", traffic.reads_by_masters);
     report.set("share_without_master",
                std::max(0.0, 1 - ratio(traffic.reads_by_masters, restores.size())));
   }

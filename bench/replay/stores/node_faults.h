@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "bench/common/process.h"
 #include "bench/replay/store.h"
@@ -35,7 +36,7 @@ class NodeFaults {
   std::set<std::string> killed_;  // By name.
   std::set<std::string> paused_;
   std::set<std::string> isolated_;
-  std::map<std::string, Child> throttles_;  // Those nodes count as paused.
+  std::map<std::string, std::jthread> throttles_;  // Those nodes count as paused.
 };
 
 }  // namespace poolkv::bench

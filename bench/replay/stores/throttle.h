@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "bench/common/process.h"
 
 namespace poolkv::bench {
@@ -8,8 +10,9 @@ namespace poolkv::bench {
 inline constexpr Duration kStarvingQuota = 3ms;
 inline constexpr Duration kStutteringQuota = 70ms;
 
-// Lets a process run for `quota` in every 100 ms, as a container's CPU limit would, until the child
-// ends. That may leave the process stopped. All that are throttled stop at the same moments.
-Child throttle(pid_t process, Duration quota);
+// Lets a process run for `quota` in every 100 ms, as a container's CPU limit would, until the
+// thread is stopped. That may leave the process stopped. All that are throttled stop at the same
+// moments.
+std::jthread throttle(pid_t process, Duration quota);
 
 }  // namespace poolkv::bench

@@ -9,7 +9,7 @@ import pytest
 from harness import BIN, ROOT
 
 FLEET = "--owners 8 --masters 3 --keys 5000 --threads 1 --load 0.1 --duration 2 --fault-duration 1"
-REAL_HOST = f"{FLEET} --real-owners 4 --real-cores 0 --real-host 0.02"
+REAL_HOST = f"{FLEET} --real-owners 4 --real-cores 0 --real-host 0.02 --lookups 1"
 REPLAY = "--owners 4 --pool 128MiB --workers 2 --threads 2 --load 0.5 --shrink 4"
 
 
