@@ -11,7 +11,7 @@ was 6.6 ms in the clear and 22.2 ms encrypted, against memcached's 17.8.
 | Owners encrypt on loopback too | It needs no flag, but slows containers on one host for nothing, and leaves fleets of 0.3 in the tests plain. |
 | **`poolkv up` gives its owners `--encrypt-data`** | The benchmark starts its fleets with the same code. The harness gives the flag too, so that earlier releases get it. |
 
-Of the tests that ran after the change, two needed a direct read and went back to encrypted links once those could be lent.
+Of the tests that ran after the change, those that needed a direct read went back to encrypted links once those could be lent.
 Three are about plain links, and ask for them. Two took `--credentials` out of an owner's command line, and one of those
 would have passed by the wrong error. Fleets that a test starts by hand have no credentials, and stay plain.
 
@@ -30,7 +30,7 @@ workers, and twice the memory in all.
 
 ## One round, at 529e4807
 
-On 32 cores, with under one core stolen during each replay.
+On 32 cores, with under one core stolen during each replay. That was before [the spool](sealing.md).
 
 | Restore p99 in ms, GB a core-second | Sealed | Plain | memcached | With TLS |
 |---|---|---|---|---|
