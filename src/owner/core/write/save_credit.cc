@@ -1,6 +1,7 @@
 #include "owner/core/write/save_credit.h"
 
 #include <cmath>
+#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -131,7 +132,7 @@ void SaveCredit::measure() {
 
 uint64_t SaveCredit::limit() const {
   const auto soon = static_cast<uint64_t>(bytes_per_second() * in_seconds(kCreditLasts));
-  return std::clamp(soon, most_ / kLeastOfMost, most_);
+  return std::clamp(soon, most_ / kLeastOfMost, most_ * SLICED(6, 1, 2));
 }
 
 uint64_t SaveCredit::taken_from_all() const {
