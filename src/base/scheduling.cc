@@ -9,7 +9,6 @@
 #include <cstdint>
 
 #include "base/scramble.h"
-#include "base/trial.h"
 
 namespace poolkv {
 namespace {
@@ -72,7 +71,6 @@ void use_all_cores() {
 
 void give_way() {
   constexpr Duration kLeastWork = 50us;  // Small blocks share a system call.
-  if (trial_bit(13)) return;
   thread_local Time next_time;
   if (const Time before = Clock::now(); before >= next_time) {
     std::this_thread::yield();

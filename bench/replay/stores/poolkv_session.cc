@@ -4,7 +4,6 @@
 
 #include "bench/replay/stores/buffers.h"
 #include "client/read/stopwatch.h"
-#include "base/trial.h"
 
 namespace poolkv::bench {
 namespace {
@@ -128,10 +127,8 @@ class CopyingSession final : public PoolkvSession {
     };
     if (prefix) {
       const Time deadline = Clock::now() + timeout_for(sizes);
-      const long began = trial_now();
       const Result<std::vector<size_t>> restored =
           client_.restore_into(keys, targets, timeout_for(sizes));
-      if (restored) trial_trace("G %ld %ld %ld\n", began, (long)std::reduce(restored->begin(), restored->end()) >> 10, trial_now() - began);
       reading.failed = !restored || Clock::now() >= deadline;
       if (restored) {
         std::ranges::for_each(*restored, add);

@@ -23,7 +23,7 @@ struct Filling {
 
 // Copies to the slots' rooms in order, and gives the checksums. Only those rooms are writable, and
 // only during this call. It needs an AttachmentGuard: the owner takes a closed client's room back.
-std::vector<Result<Checksum>> fill(std::span<const Filling> fillings, Deadline& deadline, class CopyThreads* threads = nullptr);
+std::vector<Result<Checksum>> fill(std::span<const Filling> fillings, Deadline& deadline);
 
 // The same for slots whose callers have written to their buffers, which are theirs no longer
 // unless they are kept.

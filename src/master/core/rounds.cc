@@ -1,7 +1,6 @@
 #include "master/core/rounds.h"
 
 #include <algorithm>
-#include "base/trial.h"
 
 namespace poolkv::master {
 namespace {
@@ -43,7 +42,7 @@ Duration awaited_gap_after(const Round& round) {
 }
 
 Time put_off(Time earliest, Duration gap, Time now) {
-  return std::clamp(earliest + gap, now - 4ms, now + kLongestGap);
+  return std::clamp(earliest + gap, now - kBurstOfEntries, now + kLongestGap);
 }
 
 }  // namespace
@@ -59,7 +58,6 @@ bool RoundPacer::begin(Time now) {
 
 void RoundPacer::end(const Round& round, bool is_crowded, Time now) {
   is_unfinished_ = round.is_unfinished;
-  if (round.proposers) trial_trace("R %ld %ld\n", (long)round.proposers, (long)round.commands);
   last_round_ = now;
   last_entry_ = round.proposers > 0 || round.is_unfinished ? now : last_entry_;
   const Duration gap = usual_gap_after(round);
@@ -78,7 +76,7 @@ Time RoundPacer::next_poll(Time now) const {
 
 Time RoundPacer::next_round() const {
   if (signals_.awaited.is_raised()) {
-    return trial_bit(4) ? std::min(earliest_, earliest_if_awaited_) : earliest_;
+    return std::min(earliest_, earliest_if_awaited_);
   }
   return signals_.hurried.is_raised() ? earliest_
                                       : std::max(earliest_, last_round_ + kLongestBetweenRounds);

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "transfer/transport.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 
@@ -14,13 +13,13 @@ namespace poolkv::transfer {
 inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgency lane,
                            unsigned threads) {
   // In bytes. For a save, cores are worth more than haste.
-  const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : SLICED(12, 2048, KNOB("link", 256)) * kKiB;
+  const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
   // A value in company has its parallel streams already. A save's run stays on one link, where it
   // wakes each end once.
   const uint64_t others = bytes_under_way - value_bytes;
-  const uint64_t company = lane == Urgency::kSave ? std::min<uint64_t>(2 * others, SLICED(12, 24576, KNOB("company", 1024)) * kKiB)
+  const uint64_t company = lane == Urgency::kSave ? std::min<uint64_t>(2 * others, 24 * kMiB)
                                                   : std::min<uint64_t>(others, 2 * kMiB);
   return std::max({best, kLeastShare, company, bytes_under_way / threads});
 }

@@ -78,7 +78,6 @@ class Puts {
     Alarms::Handle timeout;
     Alarms::Handle lapse;  // Of its grant.
 
-    Time began, sent;
     WriteId id() const { return commit.value.id; }
     size_t count(Standing standing) const;
   };

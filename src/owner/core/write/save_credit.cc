@@ -1,7 +1,6 @@
 #include "owner/core/write/save_credit.h"
 
 #include <cmath>
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -132,7 +131,7 @@ void SaveCredit::measure() {
 
 uint64_t SaveCredit::limit() const {
   const auto soon = static_cast<uint64_t>(bytes_per_second() * in_seconds(kCreditLasts));
-  return std::clamp(soon, most_ / kLeastOfMost, most_ * SLICED(6, 1, 2));
+  return std::clamp(soon, most_ / kLeastOfMost, most_);
 }
 
 uint64_t SaveCredit::taken_from_all() const {
