@@ -69,6 +69,10 @@ We had guessed that a worker now sleeps for each chunk, since its sender is no f
 Sealed links have 1.4 times the p99 of plain ones, which is about the ratio of their work. A slow restore's threads [often run one after another](waiting-for-cores.md), so on one machine the sender's share adds to the wait.
 Between machines it could overlap.
 
+**The aims are missed.** Bytes for a core are 0.80 to 0.84 of plain links', and not 0.85. The p99 is about 0.54 of what memcached had [on another VM](encrypted-figures.md), and not 0.5.
+The conversations and the case of 32 hosts were not measured with the spool.
+Not tried: a chunk's buffer for each core, and not for each thread. With many hosts each thread runs seldom, so its buffer is probably in no cache.
+
 ## Where it differs from the trial
 
 | The trial | Now | Why |
