@@ -45,7 +45,7 @@ Four runs of a05d4fa6 on a VM with 32 cores of its own gave 0.90 to 0.95 for the
 second, 0.62 to 0.78 for the next two, **1.24 to 1.50** for a lone 256 KiB, and 1.10 to 1.18 for a lone 8 MiB.
 
 The aim was 1.2, and every prefix met it in all runs but one. A lone small block does not: it waited 100 to 250 µs longer. That
-looks like the way to the queue's thread and back through the loop, which any awaited call takes, but it was not profiled.
+looks like the way to the queue's thread and back through the loop, which any awaited call takes, but it was not profiled. [It has since been shortened](faster-saves.md#every-call).
 
 For the last column the benchmark kept every copy, so that each read faulted fresh pages in. So memory is recycled, in
 eight sizes to each power of two, and the oldest is freed beyond 1 GiB. A restore that is larger pays for the faults of

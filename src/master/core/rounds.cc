@@ -23,6 +23,7 @@ constexpr Duration kCrowdedGap = 16ms;
 
 // A round that a caller waits for has a second, shorter pace. It lets a small fleet's writes go at
 // once, and gains nothing beyond some 30,000 commands a second, where the cores are needed more.
+// Longer gaps here give a few per cent of a small fleet's CPU time back, for slower saves.
 constexpr Duration kAwaitedGapPerEntry = 200us;
 constexpr Duration kAwaitedGapPerCommand = 20us;
 
