@@ -398,6 +398,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 901: a smaller `pool` dropped the kept pool](901-a-smaller-pool.md)
 - [Bug 902: copies behind a dead data card still counted](902-a-dead-data-card.md)
 - [Bug 903: the manual's way to save large values saved later bytes](903-a-save-on-a-thread.md)
+- [Bug 904: a host that is full of pins reads no remote value](904-a-host-full-of-pins-reads-nothing.md)
+- [Bug 905: control links that lost large packets stopped all puts](905-large-packets-to-masters.md)
 - [Bugs 906, 907 and 917: renewed certificates were ignored](906-renewed-certificates.md)
 - [Bugs 908 and 918: a key of another kind crashed, and a key of another role was not named](908-a-key-of-another-kind.md)
 - [Bug 909: a worker that called `exec` kept its leases and its place](909-a-worker-outlives-exec.md)
@@ -408,7 +410,12 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 915: vLLM's connector dropped saves, and told nobody](915-saves-dropped-unseen.md)
 - [Bug 916: SGLang logged nothing for `differences`](916-sglang-logs-no-facts.md)
 - [Bug 919: after a reset, vLLM's connector removed blocks that were just cleared](919-removals-after-a-clear.md)
+- [Bug 920: one slow link failed other hosts' saves](920-a-slow-link-fails-other-saves.md)
+- [Bug 921: readers waited for relays that were cut off](921-relays-that-are-cut-off.md)
+- [Bug 922: without a quorum, every call waits out its timeout](922-calls-wait-without-a-quorum.md)
+- [Bug 923: a rolling restart stopped pins under a quota for 8 s](923-pins-wait-for-an-absent-owner.md)
 - [Bug 924: a process's first queued call imported asyncio](924-a-queue-imports-asyncio.md)
+- [Bug 925: without a quorum, saves are told to use a larger pool](925-saves-blame-the-pool.md)
 - [Bug 935: a torn row released the former holder](935-a-torn-row.md)
 - [Bug 945: `poolkv remove` ended last copies with no question asked](945-remove-ends-last-copies.md)
 - [Bug 946: a start with `--fresh`, or without the disk setting, ended a disk's last copies](946-a-successor-leaves-its-disk-behind.md)
@@ -431,6 +438,9 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 997: an owner that is cut off counts on a farewell, though the masters run again](997-a-farewell-outlasts-the-masters-absence.md)
 - [Bug 1005: a disk whose last sync has failed is passed over for the whole drain timeout](1005-a-recovered-disk-is-passed-over-in-a-stop.md)
 - [Bug 1006: an old value was lost though its disk had it](1006-an-unclaimed-row-gives-a-crc.md)
+- [Bug 1040: a container hides the keeper](1040-a-hidden-keeper.md)
+- [Bug 1080: a reader forgot how long it had waited for a stopped holder](1080-a-forgotten-wait.md)
+- [Bug 1081: an owner paced its frames by round trips from a past fault](1081-round-trips-from-a-past-fault.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
