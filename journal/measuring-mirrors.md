@@ -15,6 +15,19 @@ would have named them as mirrors and passed them over one by one, for ever. And 
 
 There is one real owner for each 25 synthetic ones. So at 600 hosts a mirror has four shards and not one, and with a quarter of the lookups it gets the questions of one.
 
+## Figures
+
+One run each, on 32 cores. Waits are p50/p99 in ms.
+
+| Eight real hosts, at `755700cf` | Restores' p99, of calm's | Hits | No master |
+|---|---|---|---|
+| `chat`, no fault | 1.08 | 0.994 of calm's | about 80% |
+| All masters stutter | 1.17 | 0.988 | |
+| A leader is killed | 1.09 | 0.992 | |
+| An owner is killed | 1.08 | 0.944 | |
+| Agents | | 1.002 of LRU's | 93.2% |
+| Conversations | | 1.189 | 99.5% |
+
 ## What the figures leave out
 
 - A real owner has 23 peers, and not 599, so its links are all warm.
@@ -28,3 +41,7 @@ There is one real owner for each 25 synthetic ones. So at 600 hosts a mirror has
   answered. The checker allows that for one lease after an eviction, and never after a delete or an overwrite.
 - *`match` asks no master.* An exact one does, for each key that is missing, and exact is the default. The first run had 89% of reads without a master, and
   a ninth of its reads are matches. Engines match inexactly.
+- *The real host's workers can be threads of the benchmark.* The forks that made the masters stutter then had all their buffers fault, and a block took 862 ms
+  at the median, with no master asked. They now have a process of their own, and a throttle is a thread.
+- *32 cores can carry the lookups too.* With a quarter of them the masters' and the synthetic owners' cores were full, 14,000 saves a second were refused,
+  and a `match` took 5.8/39 ms. So the main case has only the writes.
