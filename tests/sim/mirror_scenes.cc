@@ -115,6 +115,16 @@ std::optional<std::pair<Digest, size_t>> Simulation::empty_key_and_bystander() {
              : std::nullopt;
 }
 
+void Simulation::pause_the_leader_of(const Digest& key) {
+  for (MasterProcess& master : masters_) {
+    if (master.is_running() &&
+        std::ranges::count(master.status().shards, shard_of(key, settings_.shards),
+                           &protocol::ShardStatus::shard) > 0) {
+      master.pause();
+    }
+  }
+}
+
 // The first put is committed, and waits for the mirrors. The second finds its value.
 void Simulation::save_twice_behind_deaf_mirrors() {
   const auto stage = empty_key_and_bystander();
@@ -128,10 +138,19 @@ void Simulation::save_twice_behind_deaf_mirrors() {
       network_.cut(*master, *mirror);
     }
   }
-  for (const size_t index : {bystander, bystander + 1}) {
-    workers_[index].put({key}, /*pin=*/false, /*if_absent=*/true, kCalmTimeout);
-    world_.run_for(world_.between(1ms, 100ms));
+  workers_[world_.random.below(workers_.size())].put({key}, false, true, kCalmTimeout);
+  world_.run_for(world_.between(1ms, 50ms));
+  Worker& saver = workers_[workers_[bystander].is_idle() ? bystander : bystander + 1];
+  if (world_.chance(0.5)) {  // So that its host has a copy, and a grant.
+    saver.read({key}, ReadMode::kEach, 10ms);
+    await_idle(saver);
   }
+  if (world_.chance(0.3)) {  // So that only a quorum or a new leader can tell it of the value.
+    pause_the_leader_of(key);
+  }
+  saver.put({key}, /*pin=*/world_.chance(0.2), /*if_absent=*/true, kCalmTimeout);
+  world_.run_for(world_.between(50ms, 800ms));
+  std::ranges::for_each(masters_, &Process::resume);
   network_.heal();
   await([this] { return what_is_unhealed(); });
 }
