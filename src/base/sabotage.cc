@@ -243,6 +243,7 @@ Safeguard named(std::string_view name) {
       {"await-first-mirror", Safeguard::kAwaitFirstMirror},
       {"await-inherited-mirrors", Safeguard::kAwaitInheritedMirrors},
       {"retire-former-lineup", Safeguard::kRetireFormerLineup},
+      {"tell-holders-at-once", Safeguard::kTellHoldersAtOnce},
       {"save-only-covered", Safeguard::kSaveOnlyCovered},
       {"resume-from-settled", Safeguard::kResumeFromSettled},
       {"resume-only-same-log", Safeguard::kResumeOnlySameLog},

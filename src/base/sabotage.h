@@ -271,6 +271,7 @@ enum class Safeguard {
   kAwaitInheritedMirrors,    // under an earlier leader's lease either,
   kRetireFormerLineup,       // nor the lineup before that.
   kSaveOnlyCovered,          // A save counts on another's value only then.
+  kTellHoldersAtOnce,        // News of a record's holders waits for no mirror.
   kResumeFromSettled,        // A mirror resumes from before every unsettled key,
   kResumeOnlySameLog,        // and only in the history that it has followed.
   // Quorum reads.

@@ -205,6 +205,25 @@ TEST_F(MirrorFeedsTest, ARepeatedPutWaitsLikeTheFirst) {
   EXPECT_FALSE(is_decided(id));
 }
 
+// Or a holder that stops would count on one that is off the record, and take the last copy along.
+TEST_F(MirrorFeedsTest, NoRenewalPassesTheNewsOfAHolder) {
+  const WriteId value{kWriter, ++sequence_};
+  commit(protocol::Put{.value = {kNew, value}, .holders = {kWriter, kFirst}});
+  confirm(kFirst);
+  peers_[kWriter].heard.clear();
+  commit(protocol::Disown{.id = {kFirst, 1}, .key = kNew, .value = value});
+  send(kWriter, protocol::Renew{term_, now_});
+
+  protocol::Holders known{kWriter, kFirst};
+  for (const LaneReader::Answer& answer : peers_[kWriter].heard) {
+    if (const auto* saved = std::get_if<protocol::Saved>(&answer)) {
+      known = saved->record.holders;
+    }
+  }
+  EXPECT_TRUE(std::holds_alternative<protocol::Renewed>(peers_[kWriter].heard.back()));
+  EXPECT_FALSE(protocol::names(known, kFirst));
+}
+
 TEST_F(MirrorFeedsTest, ADeleteAwaitsBothMirrors) {
   const WriteId id = erase(kOld);
   confirm(kFirst);
