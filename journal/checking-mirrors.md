@@ -40,7 +40,9 @@ The model does not have a deposed leader that still acts, nor a reader that has 
 
 ## What it found
 
-No stale value, and no miss of an acknowledged one. But one scene pauses all masters, and requires every host to match every key within 20 ms. That and the loss of a zone found reads that were slower than they should be:
+No stale value, and no miss of an acknowledged one. It found **one loss**, in a scene that is older than the mirrors: [bug 1082](bugs/1082-news-that-waited-for-mirrors.md). Neither model could have, since it lies between two of them.
+
+One new scene pauses all masters, and requires every host to match every key within 20 ms. That and the loss of a zone found reads that were slower than they should be:
 
 | Found | Cause | Cure |
 |---|---|---|
@@ -49,4 +51,4 @@ No stale value, and no miss of an acknowledged one. But one scene pauses all mas
 | 1 in 900 | The same old silence, for a second read in the same instant. | A silence is forgotten once nothing has confirmed it for a second. |
 | 1 in 48 with zones | [Bug 1081](bugs/1081-round-trips-from-a-past-fault.md) | |
 
-A new scene was wrong once. It wanted every cut-off mirror dropped within 1.5 s, but a leader waits longer for one that has no partner.
+A new scene was wrong twice. It wanted every cut-off mirror dropped within 1.5 s. But a leader waits longer for one that has no partner, and a new leader starts its own count.

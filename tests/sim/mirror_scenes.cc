@@ -79,7 +79,8 @@ void Simulation::save_beside_a_lost_mirror() {
     }
     return workers_[index];
   };
-  for (const Duration end = world_.now() + kTimeToDropAMirror; world_.now() < end;) {
+  Term term = terms_now()[shard];
+  for (Duration end = world_.now() + kTimeToDropAMirror; world_.now() < end;) {
     const Digest& key = keys_.cold[world_.random.below(keys_.cold.size())];
     Worker& writer = any_other_worker();
     writer.put({key}, /*pin=*/false, /*if_absent=*/world_.chance(0.5), kCalmTimeout);
@@ -88,6 +89,10 @@ void Simulation::save_beside_a_lost_mirror() {
     reader.read_chain({key}, ReadMode::kProbePrefix, kCalmTimeout);
     await_idle(reader);
     world_.run_for(world_.between(0ms, 100ms));
+    // Shards may still be going back to a master that has restarted. Each leader judges anew.
+    if (const Term now = terms_now()[shard]; std::exchange(term, now) != now) {
+      end = world_.now() + kTimeToDropAMirror;
+    }
   }
   const auto what_names_it = [&] {
     const bool is_named = std::ranges::count(mirror_audit_.mirrors_of(shard), &lost) > 0;
