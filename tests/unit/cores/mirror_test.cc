@@ -249,6 +249,12 @@ TEST_F(MirrorTest, ANewEpochOfTheSameTermVoidsTheLease) {
   EXPECT_EQ(vote_on(kKey), Vote{});
 }
 
+TEST_F(MirrorTest, IgnoresTheLeaderOfAShardThatItsFleetLacks) {
+  load();
+  links_.on_leading(link_, {GroupId{3}, Term{1}});
+  EXPECT_EQ(vote_on(kKey), present());
+}
+
 TEST_F(MirrorTest, DropsATableThatTheNewLeaderDoesNotWant) {
   load();
   elect(Term{2});

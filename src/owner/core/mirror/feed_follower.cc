@@ -132,8 +132,8 @@ uint64_t FeedFollower::bytes() const {
 // A later leader waits until the lease has run out, or is said to be given up. But the same leader
 // takes a new epoch as proof that the last is void.
 void FeedFollower::on_new_epoch(GroupId id, bool has_later_term) {
-  if (shards_.empty()) {
-    return;
+  if (raw(id) >= shards_.size()) {
+    return;  // This owner has had no lease yet, or its fleet has no such shard.
   }
   Shard& shard = at(id);
   if (shard.stage == Stage::kWhole) {
