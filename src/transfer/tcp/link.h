@@ -30,8 +30,15 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   // Of two, the later one holds.
   enum class Next { kAwaitInput, kAwaitRoom, kMoreToDo, kClose };
 
+  // The admission must be no younger than the link's channel.
+  Link(Context& context, Urgency lane, net::Admission admission)
+      : context_(context),
+        admission_(std::move(admission)),
+        lane_(lane),
+        thread_(&context.threads(lane).first()) {}
+  // For one that has yet to dial.
   Link(Context& context, Urgency lane)
-      : context_(context), lane_(lane), thread_(&context.threads(lane).first()) {}
+      : Link(context, lane, net::Admission(context.credentials())) {}
   // With a channel that another link has given up.
   Link(Context& context, IoThread& thread, Channel channel);
 
@@ -86,7 +93,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   void move_to(IoThread& thread);
   void close();
 
-  const net::Admission admission_{context_.credentials()};
+  const net::Admission admission_;
   std::atomic<bool> has_lapsed_ = false;
   size_t signed_bytes_ = 0;  // At the front of the outbox.
   bool is_secure_ = false;

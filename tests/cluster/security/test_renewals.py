@@ -5,13 +5,17 @@ import shutil
 import socket
 import ssl
 import subprocess
+import threading
 import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+from mirrors import await_mirrors
 
 from authority import ROLES, RSA, YEAR, Authority
+from byte_relay import ByteRelay, Link, unchanged
 from harness import (
     MIB,
     PATIENCE,
@@ -26,6 +30,7 @@ from harness import (
     run,
     wait_until,
 )
+from reboots import Start
 
 
 @pytest.fixture
@@ -115,6 +120,56 @@ def test_a_new_authority_needs_no_restart_and_ends_the_old_ones_links(start_clus
     for store in cluster.connect_to_all():
         assert {key: read(store, key) for key in values} == values
         put_eventually(store, "later", b"value")
+
+
+def test_no_link_to_a_mirror_outlasts_an_authority_by_a_late_hello(
+    start_cluster: Start, authority: Authority
+) -> None:
+    """Bug 1110. A relay holds the Hello back, as the holder of a leaked key could."""
+    cluster = start_cluster(masters=1, owners=2, pool_mib=16)
+    mirror, reader = cluster.owners[0], cluster.connect(1)
+    folder = shutil.copytree(cluster.dir / "credentials/owner", cluster.dir / "own")
+    leaked = authority.issue(cluster.dir / "leaked", "owner")
+    only_ours = (folder / "ca.pem").read_text()
+    mirror.argv = mirror.argv_with("--credentials", folder)
+    held: set[Link] = set()
+    greeted: set[Link] = set()
+    may_go_on = threading.Event()
+
+    def hold(link: Link, data: bytes) -> bytes:
+        held.add(link)
+        may_go_on.wait(PATIENCE)
+        return data
+
+    def note_greeting(link: Link, data: bytes) -> bytes:
+        if link in held and data[:4] == (12).to_bytes(4, "little"):  # A record of an empty frame.
+            greeted.add(link)
+        return data
+
+    def has_dialled() -> bool:
+        assert read(reader, f"absent {time.monotonic()}") is None
+        return bool(held)
+
+    def a_late_hello_is_greeted() -> bool:
+        (folder / "ca.pem").write_text(only_ours + (leaked / "ca.pem").read_text())
+        wait_until(lambda: accepts(mirror, leaked), "it trusts both")
+        await_mirrors(cluster.status)
+        held.clear()
+        may_go_on.clear()
+        relay.change_requests = hold
+        relay.cut_all()
+        wait_until(has_dialled, "a new link has shaken hands")
+        (folder / "ca.pem").write_text(only_ours)
+        wait_until(lambda: not accepts(mirror, leaked), "the leaked key fails")
+        relay.change_requests = unchanged
+        may_go_on.set()
+        time.sleep(1)
+        return bool(greeted)
+
+    with closing(ByteRelay(mirror)) as relay:
+        relay.change_replies = note_greeting
+        wait_until(a_late_hello_is_greeted, "a link for questions has begun late")
+        wait_until(lambda: all(link.has_ended.is_set() for link in greeted), "it has ended", 30)
 
 
 def test_a_fleet_that_was_renewed_outlives_its_first_certificates(start_cluster, authority):
