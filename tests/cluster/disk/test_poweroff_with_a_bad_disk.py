@@ -2,6 +2,7 @@
 
 import os
 import signal
+from contextlib import suppress
 
 import pytest
 
@@ -40,11 +41,14 @@ def test_a_host_with_a_bad_disk_powers_off(
         wait_until(lambda: bad.log().count("running without the disk") == 2, "it runs")
     os.kill(bad.pid, signal.SIGTERM)
     try:
-        with promise():
+        with suppress(AssertionError):  # The values must last even if it has to be killed.
             wait_until(lambda: not bad.is_running(), "it has gone", 25)
+        has_gone = not bad.is_running()
     finally:
         bad.kill()
     shut_down(fleet.owners[2:4] if order == "third" else [])
     boot((fleet.masters[:2] if masters_go else []) + fleet.owners[:4])
     values = {f"{number}": b"value" for number in range(20)}
     assert contents(fleet.owners[0], values) == values
+    with promise():
+        assert has_gone
