@@ -44,5 +44,5 @@ Evictions avoid the shards of a leader that is overdue, and only a late lookup m
 ## Wrong guesses
 
 - *Those empty chains are rare.* A crowded master holds its answers back for 20 ms, so each put drew one. A test that counts frames showed it. They now wait 40 ms longer there.
-- *A long-silent mirror needs only an empty question.* A host that seldom reads kept old silences of both mirrors, and its next read needed a master. The simulator found it. The question has the keys now.
+- *A long-silent mirror needs only an empty question.* A host that seldom reads kept old silences of both mirrors, and its next read needed a master. The simulator found it. The question has the keys now, and a silence is forgotten after a second without one.
 - *Few restores meet a hot value that is not yet local.* It cost `chat` its target, as above.

@@ -7,6 +7,7 @@
 #include "master/daemon/introduction.h"
 #include "owner/disk/index_format.h"
 #include "owner/disk/witness_files.h"
+#include "protocol/mirror_question.h"
 #include "protocol/summons.h"
 
 namespace poolkv::formats {
@@ -60,6 +61,7 @@ void record(Format format) {
   }
   if (format >= Format::k13) {
     recorder.record<owner::StoredTail>("owner::StoredTail");
+    recorder.record<protocol::AskMirror>("protocol::AskMirror");
   }
 }
 

@@ -229,6 +229,18 @@ TEST_F(MirrorReadsTest, ASilentMirrorIsNotAwaitedAndSoonAskedSeldom) {
   EXPECT_TRUE(asked_.at(2).tells_holders);
 }
 
+TEST_F(MirrorReadsTest, AnOldSilenceCountsForNothing) {
+  ask();
+  pass(kLate);
+  pass(2s);
+  links_.on_renewed(kShard, {state_.now});
+  EXPECT_EQ(heard(), "U0");
+  ask();
+  ask();
+  EXPECT_EQ(asked_.size(), 2);
+  EXPECT_EQ(heard(), "");
+}
+
 TEST_F(MirrorReadsTest, ALongNetworkMakesNeitherMirrorsNorLeadersLate) {
   links_.hedge_policy().on_answer(kLeader, state_.now - 10ms, state_.now);
   for (int turn = 0; turn < 8; ++turn) {
@@ -265,7 +277,7 @@ TEST_F(MirrorReadsTest, AnOwnerGivesUpOnlyOnceItHasAskedTheMastersInVain) {
   state_.now += 1min;
   links_.renew(/*all=*/true);
   EXPECT_FALSE(links_.lacks_quorum(kShard));
-  for (int renewal = 0; renewal < 5; ++renewal) {
+  for (int renewal = 0; renewal < 10; ++renewal) {
     state_.now += protocol::kRenewalInterval;
     links_.renew(/*all=*/true);
   }

@@ -179,7 +179,7 @@ class MasterLinks {
   void ask_who_leads();
   void check_in(LinkId link);
   void note_leaders();
-  bool hears_too_few() const;
+  bool hears_too_few(Duration lately) const;
   void count(GroupId shard, const Request& request);
   Time next_frames();
   void start_epoch(GroupId shard, bool has_later_term = false, bool keeps_lease = false);

@@ -12,8 +12,8 @@ constexpr Duration kUseOfLateAnswer = 200ms;
 // So that no questions pile up at a mirror that has stopped.
 constexpr Duration kLongSilence = 50ms;
 constexpr Duration kPingInterval = 100ms;
-// Its mirror has left every lineup, or will be found silent again.
-constexpr Duration kForgetSilenceAfter = 10s;
+// A silence is evidence only while its mirror is being asked.
+constexpr Duration kForgetSilenceAfter = 1s;
 constexpr size_t kSilencesWorthSweeping = 256;
 constexpr int kWeightOfPastRoundTrips = 8;
 
@@ -112,14 +112,18 @@ MirrorReads::Drafts MirrorReads::draft_questions(Inquiry& inquiry) {
   return drafts;
 }
 
-// One that has long been silent gets a question only now and then. That has keys, since the silence
-// may be old news to a host that seldom reads.
+// One that has long been silent gets a question only now and then.
 bool MirrorReads::is_worth_asking(Incarnation mirror) {
   const auto found = silences_.find(mirror);
   if (found == silences_.end() || state_.now < found->second.since + kLongSilence) {
     return true;
   }
-  if (Time& last_asked = found->second.last_asked; state_.now >= last_asked + kPingInterval) {
+  Time& last_asked = found->second.last_asked;
+  if (state_.now > last_asked + kForgetSilenceAfter) {
+    silences_.erase(found);
+    return true;
+  }
+  if (state_.now >= last_asked + kPingInterval) {
     last_asked = state_.now;
     return true;
   }
