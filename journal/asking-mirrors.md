@@ -41,6 +41,20 @@ A read brings one hot value at most, and a stampede's readers find the prefix co
 
 Evictions avoid the shards of a leader that is overdue, and only a late lookup made one so. A late put would not do: it may wait for a disk, or a whole lease for another owner. So a leader that says nothing at all for 20 ms after a put, a lookup or a renewal gets an empty chain, which a link thread answers. A stopped leader is now found in 40 ms, not 20.
 
+## What it came to
+
+Three runs in turn on 32 cores, with sealed links. The commit before has everything but the leaders' feed, so no mirrors.
+
+| | Runs |
+|---|---|
+| `bench.mirror_targets calm --flags "--duration 13"`: restores that waited for no master | 99.4; 99.5; 99.8% |
+| The same with `stutter` | 99.9; 99.6; 99.8% |
+| Its restores' p99, of calm's | 1.11; 1.01; 1.20. With no fault that ratio was 1.06; 1.06; 1.21. |
+| `fanout`, 8 hosts, median and worst ms | 92, 106; 96, 103; 89, 133. Before: 79, 96; 80, 97; 84, 96. |
+| 32 hosts | 109, 119; 111, 155; 109, 142. Before: 109, 121; 106, 115; 103, 112. |
+
+**So `fanout` was worse**, by 15% on 8 hosts. Each of a key's hundreds of waiters then had a hedge of its own, and each hedge searched them all. A key has one now.
+
 ## Wrong guesses
 
 - *Those empty chains are rare.* A crowded master holds its answers back for 20 ms, so each put drew one. A test that counts frames showed it. They now wait 40 ms longer there.

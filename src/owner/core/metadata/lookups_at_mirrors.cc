@@ -114,12 +114,15 @@ void Lookups::probe(std::vector<Digest> keys, Time deadline, DoneAt done, Option
   mirrors_.ask(chain->keys(), wanted, chain);
 }
 
-void Lookups::schedule_hedge(const Digest& key, Waiter& waiter) {
+void Lookups::schedule_hedge(const Digest& key, Pending& pending, MirrorsTurn turn) {
   const GroupId shard = context_.shard_of(key);
-  const bool waits = waiter.options.mirrors == MirrorsTurn::kIfLeaderIsLate &&
-                     links_.can_ask(shard) && !links_.leaderless_since(shard);
-  waiter.hedge_at = context_.now + (waits ? mirrors_.patience_with_leader() : 0s);
-  hedges_.emplace(waiter.hedge_at, key);
+  const bool waits = turn == MirrorsTurn::kIfLeaderIsLate && links_.can_ask(shard) &&
+                     !links_.leaderless_since(shard);
+  const Time due = context_.now + (waits ? mirrors_.patience_with_leader() : 0s);
+  if (due < pending.hedge_at) {
+    pending.hedge_at = due;
+    hedges_.emplace(due, key);
+  }
 }
 
 // For those who have asked the mirrors first, in vain.
@@ -137,18 +140,17 @@ Time Lookups::send_hedges() {
   for (; !hedges_.empty() && keys.size() < protocol::kMaxQuestionKeys; hedges_.pop()) {
     const auto [due, key] = hedges_.top();
     Pending* const pending = find(key);
-    // Mirrors abstain on a key that the leader holds back.
-    if (pending == nullptr || pending->withheld_from ||
-        std::ranges::count(pending->waiters, due, &Waiter::hedge_at) == 0) {
+    if (pending == nullptr || pending->hedge_at != due) {
       continue;
     }
     if (due > context_.now) {
       break;
     }
-    for (Waiter& waiter : pending->waiters) {
-      waiter.hedge_at = Time::max();
+    pending->hedge_at = Time::max();
+    // Mirrors abstain on a key that the leader holds back.
+    if (!pending->withheld_from && !pending->waiters.empty()) {
+      keys.push_back(key);
     }
-    keys.push_back(key);
   }
   if (!keys.empty()) {
     const auto hedge = std::make_shared<HedgeAtMirrors>(*this, std::move(keys));
