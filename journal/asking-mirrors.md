@@ -53,7 +53,7 @@ Three runs in turn on 32 cores, with sealed links. The commit before has everyth
 | `fanout`, 8 hosts, median and worst ms | 92, 106; 96, 103; 89, 133. Before: 79, 96; 80, 97; 84, 96. |
 | 32 hosts | 109, 119; 111, 155; 109, 142. Before: 109, 121; 106, 115; 103, 112. |
 
-**So `fanout` was worse**, by 15% on 8 hosts. Each of a key's hundreds of waiters then had a hedge of its own, and each hedge searched them all. A key has one now.
+**So `fanout` was worse**, by 15% on 8 hosts. Each of a key's hundreds of waiters then had a hedge of its own, and each hedge searched them all. A key has one now, which has not been timed, so that cause is a guess. The next to try is a longer wait for the leader.
 
 ## Wrong guesses
 
