@@ -165,11 +165,15 @@ os.execv(sys.argv[1], sys.argv[1:])
 """
 
 
-def test_an_owner_that_cannot_send_from_a_page_reads_it_itself(start_cluster):
+@pytest.mark.parametrize("links", ["plain", "sealed"])
+def test_an_owner_that_cannot_send_from_a_page_reads_it_itself(start_cluster, links):
     """That would raise SIGBUS if the page were poisoned. This one is good, and so is sent."""
-    cluster = start_cluster(masters=1, owners=2, pool_mib=32)
+    cluster = start_cluster(masters=1, owners=2, pool_mib=32, links=links)
     owner = cluster.owners[0]
     owner.restart([sys.executable, "-c", WITH_FAILING_SENDFILE, *owner.argv])
+    if links == "sealed":  # Only chunks in the spool go by sendfile, and it begins empty.
+        put_eventually(cluster.connect(0), "earlier", VALUES["large"])
+        wait_until(lambda: metric(owner, "spool_bytes", "transfer") > 0, "the spool has grown")
     put_eventually(cluster.connect(0), "large", VALUES["large"])
     assert read(cluster.connect(1), "large") == VALUES["large"]
 
