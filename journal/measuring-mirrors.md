@@ -28,6 +28,16 @@ One run each, on 32 cores. Waits are p50/p99 in ms.
 | Agents | | 1.002 of LRU's | 93.2% |
 | Conversations | | 1.189 | 99.5% |
 
+| The real host among 600, 17 million keys | `match` | 256 KiB | 1 MiB | 16,000 keys | Bare round trip | No master |
+|---|---|---|---|---|---|---|
+| Writes only, 295,000 a second, at `755700cf` | 0.96/6.8 | 1.2/8.6 | 2.0/9.3 | 24/29 | 0.05/0.77 | 99.9% |
+| With a quarter of the lookups | 5.8/39 | 8.5/66 | 251/431 | 51/148 | 0.12/1.7 | 78% |
+| The same at `c01107c4`, with 4.7 cores stolen | 18/45 | 2,290/3,550 | 2,070/3,150 | 57/107 | 0.13/5.2 | 99.9% |
+
+**No aim of these is met.** On that last machine two runs with only the writes did not end within 170 s. In the run that did, the real owners' threads ran
+for 5.5 cores' time and waited for a core for 13, and three quarters of a read's time was its wait for the reader's owner. So it measured the ten cores that the
+host shares with 23 other mirrors. The next step is to give the host and its workers cores of their own.
+
 ## What the figures leave out
 
 - A real owner has 23 peers, and not 599, so its links are all warm.
