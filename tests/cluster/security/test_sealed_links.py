@@ -29,6 +29,7 @@ from harness import (
     read,
     wait_until,
 )
+from known_bugs import known_bug, promise
 from reboots import Start, roll
 from released import RELEASED_BIN, use_programs, with_client
 
@@ -205,8 +206,8 @@ def test_nor_does_it_reach_a_pool_or_count_as_a_copy(start_cluster: Start, how: 
         assert is_in_pool(receiver, value[CHUNK : CHUNK + 16])
 
 
-def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -> None:
-    """Bug 904. The last release lets pins fill the pools, and they stay through the upgrade."""
+def fill_with_pins(start_cluster: Start) -> tuple[Cluster, dict[str, bytes]]:
+    """The last release lets pins fill the pools, and they stay through the upgrade."""
     cluster = start_cluster(masters=1, owners=3, pool_mib=64, programs=RELEASED_BIN)
     values = {}
     for number in range(60):
@@ -221,11 +222,27 @@ def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -
         node.restart()
         wait_until(node.is_ready, f"{node.name} is back")
     cluster.tool("upgrade", "finish")
+    return cluster, values
 
+
+def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -> None:
+    """Bug 904."""
+    cluster, values = fill_with_pins(start_cluster)
     for store in cluster.connect_to_all():
         buffers = [bytearray(2 * MIB) for _ in values]
         assert store.get_many_into(values, buffers, timeout=PATIENCE) == [2 * MIB] * len(values)
         assert buffers == list(values.values())
+
+
+@known_bug(1112)
+def test_a_host_that_is_full_of_pins_reads_a_hot_value(start_cluster: Start) -> None:
+    cluster, values = fill_with_pins(start_cluster)
+    store, buffer = cluster.connect(0), bytearray(2 * MIB)
+    key = next(key for key in values if "o0" not in store.where(key, timeout=PATIENCE).owners)
+    sizes = [store.get_many_into([key], [buffer], timeout=PATIENCE)[0] for _ in range(20)]
+    assert all(size == len(buffer) or "the pool is full" in str(size) for size in sizes)
+    with promise():
+        assert sizes == [len(buffer)] * 20
 
 
 READS_INTO_A_BUFFER = """
