@@ -38,7 +38,11 @@ The model does not have a deposed leader that still acts, nor a reader that has 
 | `save-only-covered`, `fresh-mirror-answer` | None by chance in 40 s each. With [a scene](../tests/sim/mirror_scenes.cc) each, 15 and 9. |
 | `miss-needs-one-lineup`, `resume-only-same-log`, `mirror-knows-fences`, `mirror-hides-fenced`, `ask-mirrors-under-lease` | None in 40 to 60 s each. Unit tests catch them. |
 
+The new faults shift every seed, and mirrors answer much that quorums did. All 97 older switches that the simulator caught are still caught. The slowest is `leave-on-current-records`, at seed 941 of its 5,000. The others need 185 at most.
+
 ## What it found
+
+About 12,000 seeds ran in the modes that CI uses, and 152 under the address sanitizer.
 
 No stale value, and no miss of an acknowledged one. It found **one loss**, in a scene that is older than the mirrors: [bug 1082](bugs/1082-news-that-waited-for-mirrors.md). Neither model could have, since it lies between two of them.
 
