@@ -56,6 +56,9 @@ class MasterLinks {
 
   void on_link_up(LinkId link, DialledMaster master, Format format);
   Format format_of(LinkId link) const { return outbox_.format_of(link); }
+  // The shards may have a format before the root has told this owner of it, but not while one of
+  // the masters lacks it.
+  bool may_have_reached(Format format) const;
   void on_link_down(LinkId link);
   FleetSelector& fleet_selector() { return fleet_selector_; }
   const FleetSelector& fleet_selector() const { return fleet_selector_; }
