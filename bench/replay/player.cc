@@ -1,6 +1,5 @@
 #include "bench/replay/player.h"
 
-#include "base/trial.h"
 #include <algorithm>
 #include <map>
 
@@ -94,11 +93,9 @@ bool Player::read(const Cue& cue) {
   }
   const bool prefix = request.op == Op::kRestore;
   const bool has_looked_up = !request.looks_up_first || look_up(cue, batch);
-  const long t0 = trial_now();
   Reading reading = session_.read(batch.keys, batch.largest_sizes, prefix);
   outcome.read = cue.waited();
   outcome.phases = reading.phases;
-  trial_trace("G %d %ld %ld %ld %ld %ld\n", getpid(), t0, trial_now(), trial_us(outcome.read), long(reading.values.size()), long(reading.local_values));
   outcome.local_hits = reading.local_values;
 
   for (size_t index = 0; index < reading.values.size(); ++index) {

@@ -1,6 +1,5 @@
 #include "owner/core/peers/link_warmer.h"
 
-#include "base/trial.h"
 #include <algorithm>
 
 namespace poolkv::owner {
@@ -8,8 +7,7 @@ namespace poolkv::owner {
 std::optional<LinkWarmer::Link> LinkWarmer::next(std::span<const Incarnation> live,
                                                  Incarnation self, Time now) {
   using enum transfer::Urgency;
-  static Ticker quick{15ms};
-  if (live.size() < 2 || !(KNOB("warm", 0) ? quick : ticker_).due(now)) {
+  if (live.size() < 2 || !ticker_.due(now)) {
     return std::nullopt;
   }
   if (++distance_ >= live.size()) {

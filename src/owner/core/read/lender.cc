@@ -1,6 +1,5 @@
 #include "owner/core/read/lender.h"
 
-#include "base/trial.h"
 #include <bit>
 
 #include "base/sabotage.h"
@@ -21,7 +20,7 @@ constexpr Duration kTimeOfAnAsk = 5us;
 Duration patience_for(const PlannedLink& link, size_t attempt) {
   return std::max(wait_for_a_source(attempt, link.others_delay),
                   transfer::kRoundTripsToAnswer * link.spare.round_trip) +
-         static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk + SLICED(1, 0ms, 8ms);
+         static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk;
 }
 
 // A new link's window begins at ten segments, and doubles with each round trip.
@@ -58,7 +57,6 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
   for (; !links.empty() && links.back().items.empty(); links.pop_back()) {
     take_back_unused(links.back().spare.link);
   }
-  trial_trace("P %ld %ld %ld %ld\n", trial_now(), long(items.size()), long(std::ranges::count(items, DirectItem::Fate::kNoLink, &DirectItem::fate)), long(attempt));
   if (links.empty()) {
     return;
   }

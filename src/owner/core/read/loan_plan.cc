@@ -1,6 +1,5 @@
 #include "owner/core/read/loan_plan.h"
 
-#include "base/trial.h"
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -16,9 +15,6 @@ namespace {
 // that began with too few links soon has more.
 constexpr uint64_t kMostBytesOnALink = 96 * kMiB;
 
-// More would take only 2% more off the longest link: see journal/encrypted-restores.md.
-constexpr int kPassesToEvenOut = 2;
-
 class LoanPlanner {
  public:
   LoanPlanner(transfer::Transport& transport, const Fleet& fleet, Incarnation self, size_t attempt,
@@ -30,7 +26,7 @@ class LoanPlanner {
         cost_of_suspicion_(attempt == 0 ? kWaitsForASource.front() : kWaitsForASource.back()),
         most_links_(most_links),
         urgency_(urgency_of_read(bytes)),
-        share_(std::max<uint64_t>(bytes / protocol::streams_for(bytes * SLICED(2, 1, 3)), 1)) {}
+        share_(std::max<uint64_t>(bytes / protocol::streams_for(bytes), 1)) {}
 
   std::vector<PlannedLink> plan(std::span<DirectItem> items) && {
     std::vector<Holder*> chosen;
@@ -46,11 +42,6 @@ class LoanPlanner {
         add_links(incarnation, wanted - 1);
       }
     }
-    for (int pass = SLICED(5, 2, 0); pass < kPassesToEvenOut; ++pass) {
-      for (size_t at = 0; at < chosen.size(); ++at) {
-        chosen[at] = even_out(items[at].where, chosen[at]);
-      }
-    }
     size_t next = 0;
     for (; next < chosen.size(); ++next) {
       if (chosen[next] != nullptr && !deal(items[next], *chosen[next])) {
@@ -60,18 +51,11 @@ class LoanPlanner {
     for (DirectItem& item : items.subspan(next)) {
       item.fate = links_.empty() ? DirectItem::Fate::kNoLink : DirectItem::Fate::kLater;
     }
-    if (links_.size()) {
-      long most = 0, all = 0, used = 0, holders = 0, wary = 0;
-      for (auto& link : links_) { most = std::max<long>(most, link.bytes); all += link.bytes; used += link.bytes > 0; }
-      for (auto& [owner, holder] : holders_) { holders += holder.bytes > 0; wary += fleet_.is_suspected(owner) || fleet_.backlogs().is_slow(owner); }
-      trial_trace("B %ld %ld %ld %ld %ld %ld %ld %ld\n", trial_now(), all >> 18, most >> 18, long(share_ >> 18), used, holders, long(holders_.size()), wary);
-    }
     return std::move(links_);
   }
 
  private:
   struct Holder {
-    Incarnation owner{};
     uint64_t bytes = 0;
     std::vector<size_t> links;
     bool was_tried = false;
@@ -115,7 +99,6 @@ class LoanPlanner {
         break;
       }
       if (!std::exchange(holder.was_tried, true)) {
-        holder.owner = rank.owner;
         add_links(rank.owner, 1);
       }
       if (!holder.links.empty()) {
@@ -140,30 +123,6 @@ class LoanPlanner {
       holders_[owner].links.push_back(links_.size());
       links_.push_back({owner, std::move(spare)});
     }
-  }
-
-  // A read ends with its longest link. Each value's holder was chosen before the later values were
-  // seen, and before it was known who has links to spare. So a holder whose links have more than
-  // their share passes the value to one whose links would end sooner.
-  Holder* even_out(const Whereabouts& where, Holder* chosen) {
-    if (chosen == nullptr || chosen->bytes <= share_ * chosen->links.size()) {
-      return chosen;
-    }
-    for (const Incarnation owner : protocol::named(where.holders)) {
-      Holder& other = holders_[owner];
-      if (!other.links.empty() && end_of(other, where.value.size) < end_of(*chosen, 0) &&
-          !fleet_.is_doubtful(owner) && !fleet_.is_doubtful(chosen->owner)) {
-        chosen->bytes -= where.value.size;
-        other.bytes += where.value.size;
-        return &other;
-      }
-    }
-    return chosen;
-  }
-
-  Duration end_of(const Holder& holder, uint64_t more_bytes) const {
-    return fleet_.backlogs().time_for(holder.owner,
-                                      (holder.bytes + more_bytes) / holder.links.size());
   }
 
   PlannedLink& idlest_link(const Holder& holder) {
