@@ -19,4 +19,4 @@ A second lock, which only the running owner holds, lets a namesake replace an ow
 
 **What remains,** both only where the keeper's process is hidden. A pool that 0.3 ran last has no trace. And a run that shares none of the three folders with the last one cannot be told from one on another machine.
 
-**Test.** `test_a_hidden_keeper_is_noticed_through_any_one_folder`, and the one that follows it.
+**Test.** `test_a_hidden_keeper_is_noticed_through_any_one_folder`, and the two that follow it. The first of those shows what remains.

@@ -446,6 +446,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1110: a link to a mirror outlasted its authority](1110-a-late-hello-outlasts-an-authority.md)
 - [Bug 1111: a worker of 0.3 broke every plain link that it was lent](1111-an-older-worker-breaks-its-links.md)
 - [Bug 1130: an owner that heard of mirrors before it heard of the finish aborted](1130-mirrors-before-the-format.md)
+- [Bug 1131: an owner that had not heard of the finish saved what the mirrors would miss](1131-a-save-before-the-format.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)

@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
+from known_bugs import known_bug, promise
 from network import needs_root
 from reboots import Start, contents
 from released import RELEASED_BIN, use_programs
@@ -164,6 +165,20 @@ def test_a_hidden_keeper_is_noticed_through_any_one_folder(
     fleet.tool("wait")
     restart_together(fleet, moved)
     check_refusals(fleet, "is with a keeper that this run cannot see")
+
+
+@known_bug(1040)
+@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
+def test_a_hidden_keeper_of_the_last_release_is_noticed(
+    fleet: Cluster, container: list[str]
+) -> None:
+    owner = fleet.owners[0]
+    owner.crash()
+    owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+    wait_until(lambda: "joined the fleet" in owner.log() or not owner.is_running(), "it decides")
+    owner.kill()
+    with promise():
+        assert "joined the fleet" not in owner.log()
 
 
 def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(

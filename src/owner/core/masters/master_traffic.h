@@ -30,7 +30,8 @@ struct MasterTraffic {
 
   void count(LinkId link, Kind kind, size_t keys) {
     requests[kind] += keys;
-    if (keys > 0 && (kind == kProbe || kind == kRead || kind == kPut) && !std::ranges::count(calling, link)) {
+    if (keys > 0 && (kind == kProbe || kind == kRead || kind == kPut) &&
+        !std::ranges::count(calling, link)) {
       calling.push_back(link);
     }
   }
