@@ -17,6 +17,9 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
+- [Bug 1100: a failover hides a block that was just written again](1100-a-failover-hides-a-rewritten-block.md)
+- [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
+- [Bug 1102: one late key makes its whole batch unknown](1102-a-late-key-spoils-its-batch.md)
 - [Bug 1112: a host that is full of pins reads no hot value (open)](1112-a-full-pool-refuses-a-hot-value.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)

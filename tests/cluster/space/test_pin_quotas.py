@@ -10,6 +10,7 @@ from roll_calls import paused
 import poolkv
 from harness import MIB, PATIENCE, metric, put_eventually, wait_until
 from hosts import Hosts, masters_at
+from known_bugs import known_bug, promise
 from network import between, dropping
 
 MASTERS = masters_at("a", "b", "c")
@@ -131,3 +132,17 @@ def test_a_new_leader_waits_for_no_owner_that_had_no_grant(hosts: Hosts) -> None
     next(master for master in fleet.masters if master.name == former).terminate()
     wait_until(lambda: roots_leader() not in (None, former), "another master leads the root")
     fleet.stores[0].put("later", b"x", pin=True, timeout=5)
+
+
+@known_bug(1101, by_a_race=True)
+def test_nor_does_it_stop_others_pins_for_one_that_was_pinning(hosts: Hosts) -> None:
+    fleet = Tenancy(hosts, 4)
+    fleet.set_quota(20)
+    masters = hosts.status(MASTERS)["masters"]
+    former = next(master["name"] for master in masters if master["leads_root"])
+    put_eventually(fleet.stores[3], "last", b"x", pin=True)
+    fleet.owners[3].terminate()
+    next(master for master in fleet.masters if master.name == former).terminate()
+    outcomes = fleet.stores[0].put_many(["later"], [b"x"], pin=True, timeout=5)
+    with promise():
+        assert outcomes == [None]
