@@ -52,7 +52,7 @@ CTEST = ctest --test-dir $(BUILD) $(CTEST_FLAGS)
 CLUSTER_TESTS := tests/cluster
 MODELS := ^(sim|spec_)
 SABOTAGED := poolkv-sim consensus_test cores_test master_test client_test pool_test disk_test space_test \
-             net_test transfer_test
+             net_test transfer_test mirror_test
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 NEWER_PIP = PATH=$(VENV)/bin:$$PATH $(VENV)/bin/pip --quiet --disable-pip-version-check \
             --python $(NEWER_PYTHON)/bin/python
