@@ -10,4 +10,4 @@
 
 **The test.** `MirrorFeedsTest.NoRenewalPassesTheNewsOfAHolder`, with the switch `tell-holders-at-once`. With the fix switched on at the start of that scene, the seed passes. It has no test on real processes.
 
-**What is left.** `Saved` also waits while its key is unsettled, as in 0.3. A holder can have a grant on such a key in a new leader's first second, from the sums. No seed has shown a stop go wrong in that way.
+**What was left.** `Saved` also waits while its key is unsettled, as in 0.3. A holder can have a grant on such a key in a new leader's first second, from the sums. That is [bug 1140](1140-news-of-a-key-in-doubt.md).

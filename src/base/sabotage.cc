@@ -244,6 +244,7 @@ Safeguard named(std::string_view name) {
       {"await-inherited-mirrors", Safeguard::kAwaitInheritedMirrors},
       {"retire-former-lineup", Safeguard::kRetireFormerLineup},
       {"tell-holders-at-once", Safeguard::kTellHoldersAtOnce},
+      {"lapse-untold-holders", Safeguard::kLapseUntoldHolders},
       {"save-only-covered", Safeguard::kSaveOnlyCovered},
       {"resume-from-settled", Safeguard::kResumeFromSettled},
       {"resume-only-same-log", Safeguard::kResumeOnlySameLog},

@@ -272,6 +272,7 @@ enum class Safeguard {
   kRetireFormerLineup,       // nor the lineup before that.
   kSaveOnlyCovered,          // A save counts on another's value only then.
   kTellHoldersAtOnce,        // News of a record's holders waits for no mirror.
+  kLapseUntoldHolders,       // If it waits for a doubt to end, the holders' epochs end.
   kResumeFromSettled,        // A mirror resumes from before every unsettled key,
   kResumeOnlySameLog,        // and only in the history that it has followed.
   // Quorum reads.

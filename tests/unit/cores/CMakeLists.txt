@@ -130,8 +130,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests *.APutAwaitsEither* *.ADeleteAwaitsBoth* *.ADismissedMirrorIs*
                     *.ANewLeadersPutAwaits* *.APutAwaitsTheFormer* *.AnOverwrittenKeyIsWithheld*
                     *.AnOverwrittenKeyIsWithheld* *.AMirrorResumesWith* *.AMirrorOfAnotherHistory*)
-  list(APPEND safeguards tell-holders-at-once)
-  list(APPEND tests *.NoRenewalPassesTheNews*)
+  list(APPEND safeguards tell-holders-at-once lapse-untold-holders)
+  list(APPEND tests *.NoRenewalPassesTheNews* *.NoHolderKeepsAnOldRecord*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -224,6 +224,42 @@ TEST_F(MirrorFeedsTest, NoRenewalPassesTheNewsOfAHolder) {
   EXPECT_FALSE(protocol::names(known, kFirst));
 }
 
+// A new leader doubts every key that has a tombstone, while its sums grant that key's value.
+TEST_F(MirrorFeedsTest, NoHolderKeepsAnOldRecordOfAKeyInDoubt) {
+  const WriteId value{kWriter, ++sequence_};
+  commit(protocol::Put{.value = {kOld, value}, .holders = {kWriter, kFirst}});
+  pass(40ms, {kFirst, kSecond, kWriter});
+  ASSERT_TRUE(is_decided(value));
+  fail_over();
+  begin_epoch(kWriter);
+  std::vector<LaneReader::Answer>& heard = peers_[kWriter].heard;
+  const auto ask_sums = [&] {
+    send(kWriter, protocol::AskHoldings{});
+    return std::get<protocol::Holdings>(heard.back()).sums;
+  };
+  const auto granting_sums = ask_sums();
+
+  heard.clear();
+  commit(protocol::Disown{.id = {kFirst, 1}, .key = kOld, .value = value});
+  send(kWriter, protocol::Renew{term_, now_});
+  ASSERT_THAT(heard,
+              testing::Not(testing::Contains(testing::VariantWith<protocol::Saved>(testing::_))));
+  EXPECT_TRUE(std::holds_alternative<protocol::Lapsed>(heard.front()));
+
+  begin_epoch(kWriter);
+  EXPECT_NE(ask_sums(), granting_sums);
+  send(kWriter, protocol::Lookup{kOld});
+  EXPECT_TRUE(std::holds_alternative<protocol::Unsettled>(heard.back()));
+}
+
+TEST_F(MirrorFeedsTest, ANewValueOfAKeyInDoubtEndsNoEpoch) {
+  fail_over();
+  begin_epoch(kWriter);
+  put(kOld);
+  EXPECT_THAT(peers_[kWriter].heard,
+              testing::Not(testing::Contains(testing::VariantWith<protocol::Lapsed>(testing::_))));
+}
+
 TEST_F(MirrorFeedsTest, ADeleteAwaitsBothMirrors) {
   const WriteId id = erase(kOld);
   confirm(kFirst);
