@@ -10,7 +10,7 @@ No repeated nonce, forgery, downgrade, loss or wrong answer.
 |---|---|---|
 | [1110](bugs/1110-a-late-hello-outlasts-an-authority.md) | A leaked key could keep a link to a mirror after its authority was dropped. | Fixed |
 | [1111](bugs/1111-an-older-worker-breaks-its-links.md) | A worker of 0.3 broke every plain link that a fleet of format 13 lent it. | Fixed |
-| [1112](bugs/1112-a-full-pool-refuses-a-hot-value.md) | A host that is full of pins still reads no hot value. | Open |
+| [1112](bugs/1112-a-full-pool-refuses-a-hot-value.md) | A host that is full of pins still reads no hot value. | Fixed |
 
 ## What was read
 

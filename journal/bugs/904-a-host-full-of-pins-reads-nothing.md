@@ -6,6 +6,6 @@
 
 **The fix.** [Sealed links](../sealing.md) are lent, with a key for each loan.
 
-**What is left.** Reads still take room where links are not lent: with `data_cipher = "tls"`, for a worker of 0.3, and until `poolkv upgrade finish`. The manual says so. So do reads of hot values, and from slow holders: that is [bug 1112](1112-a-full-pool-refuses-a-hot-value.md).
+**What is left.** Reads still take room where links are not lent: with `data_cipher = "tls"`, for a worker of 0.3, and until `poolkv upgrade finish`. The manual says so. So did reads of hot values, and from slow holders: that was [bug 1112](1112-a-full-pool-refuses-a-hot-value.md).
 
 **The test.** `test_a_host_that_is_full_of_pins_reads_remote_values`. It fills the pools under 0.3 and upgrades them, since 0.4 refuses new pins sooner. Its first form did not, and passed with TLS too.

@@ -29,7 +29,6 @@ from harness import (
     read,
     wait_until,
 )
-from known_bugs import known_bug, promise
 from reboots import Start, roll
 from released import RELEASED_BIN, use_programs, with_client
 
@@ -234,15 +233,25 @@ def test_a_host_that_is_full_of_pins_reads_remote_values(start_cluster: Start) -
         assert buffers == list(values.values())
 
 
-@known_bug(1112)
 def test_a_host_that_is_full_of_pins_reads_a_hot_value(start_cluster: Start) -> None:
+    """Bug 1112."""
     cluster, values = fill_with_pins(start_cluster)
     store, buffer = cluster.connect(0), bytearray(2 * MIB)
     key = next(key for key in values if "o0" not in store.where(key, timeout=PATIENCE).owners)
     sizes = [store.get_many_into([key], [buffer], timeout=PATIENCE)[0] for _ in range(20)]
     assert all(size == len(buffer) or "the pool is full" in str(size) for size in sizes)
-    with promise():
-        assert sizes == [len(buffer)] * 20
+    assert sizes == [len(buffer)] * 20
+
+
+def test_a_host_that_is_full_of_pins_restores_a_hot_prefix(start_cluster: Start) -> None:
+    cluster, values = fill_with_pins(start_cluster)
+    store = cluster.connect(0)
+    for _ in range(5):
+        buffers = [bytearray(2 * MIB) for _ in values]
+        assert store.restore_into(list(values), buffers, timeout=PATIENCE) == [2 * MIB] * len(
+            values
+        )
+        assert buffers == list(values.values())
 
 
 READS_INTO_A_BUFFER = """

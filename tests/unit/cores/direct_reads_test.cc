@@ -243,6 +243,20 @@ TEST_F(DirectReads, WithoutALinkTheValueComesThroughThePool) {
   EXPECT_EQ(counts().without_link, 1);
 }
 
+TEST_F(DirectReads, AReadThatHasFoundNoRoomWaitsForALinkButNotForEver) {
+  const Digest key = remote_key();
+  rig_.set_spare_links(0);
+  const Time began = rig_.now();
+  EXPECT_EQ(read(key, Direct::kOnly), Status::kFetched);
+  EXPECT_GE(rig_.now() - began, 500ms);
+  EXPECT_EQ(counts().without_link, 1);
+}
+
+TEST_F(DirectReads, AReadThatHasFoundNoRoomIsPatientWithItsHolder) {
+  ASSERT_EQ(read(remote_key(), Direct::kOnly), Status::kLent);
+  EXPECT_GE(rig_.loans().back().links.at(0).patience, 400ms);
+}
+
 TEST_F(DirectReads, AWorkerThatReturnsNoLinksGetsOnlySoMany) {
   const Digest key = remote_key();
   while (read(key, Direct::kAgain) == Status::kLent) {

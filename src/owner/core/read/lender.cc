@@ -17,6 +17,14 @@ constexpr size_t kMostLinksOfAWorker = 128;
 // Each ask is planned, signed and judged before the first byte leaves its holder.
 constexpr Duration kTimeOfAnAsk = 5us;
 
+// A read that cannot turn to the pool has the pool's longest patience.
+size_t attempt_of(protocol::Direct direct) {
+  if (direct == protocol::Direct::kOnly) {
+    return kWaitsForASource.size() - 1;
+  }
+  return direct == protocol::Direct::kAgain ? 1 : 0;
+}
+
 Duration patience_for(const PlannedLink& link, size_t attempt) {
   return std::max(wait_for_a_source(attempt, link.others_delay),
                   transfer::kRoundTripsToAnswer * link.spare.round_trip) +
@@ -45,7 +53,7 @@ Duration loan_time(std::span<const PlannedLink> links) {
 }  // namespace
 
 void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<DirectItem> items) {
-  const size_t attempt = *request.direct == protocol::Direct::kAgain ? 1 : 0;
+  const size_t attempt = attempt_of(*request.direct);
   const size_t most_links =
       std::min(protocol::kMostLinksInALoan, kMostLinksOfAWorker - loans_[worker].size());
   std::vector<PlannedLink> links =
