@@ -21,7 +21,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1100: a failover hides a block that was just written again](1100-a-failover-hides-a-rewritten-block.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
 - [Bug 1102: one late key makes its whole batch unknown](1102-a-late-key-spoils-its-batch.md)
-- [Bug 1112: a host that is full of pins reads no hot value (open)](1112-a-full-pool-refuses-a-hot-value.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -448,8 +447,10 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1082: news of a repair waited for the mirrors, and a stop took a last copy along](1082-news-that-waited-for-mirrors.md)
 - [Bug 1110: a link to a mirror outlasted its authority](1110-a-late-hello-outlasts-an-authority.md)
 - [Bug 1111: a worker of 0.3 broke every plain link that it was lent](1111-an-older-worker-breaks-its-links.md)
+- [Bug 1112: a host that is full of pins reads no hot value](1112-a-full-pool-refuses-a-hot-value.md)
 - [Bug 1130: an owner that heard of mirrors before it heard of the finish aborted](1130-mirrors-before-the-format.md)
 - [Bug 1131: an owner that had not heard of the finish saved what the mirrors would miss](1131-a-save-before-the-format.md)
+- [Bug 1140: a renewal passed the news of a key in doubt](1140-news-of-a-key-in-doubt.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
