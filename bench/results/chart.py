@@ -69,7 +69,7 @@ def chart(rounds: Rounds) -> str:
         parts += group(rounds, workload, top)
     caption = (
         f"At {rounds[0].commit}, on one machine. Bars are medians, and lines lead towards the"
-        " worst run. poolkv and Mooncake keep two copies, the others one. Dark blue is encrypted."
+        " worst run. poolkv keeps two copies, and memcached one. Dark blue is encrypted."
     )
     parts.append(text(MARGIN, height - 28, caption, f'fill="{FAINT}"'))
     parts.append(text(MARGIN, height - 12, caveat(rounds), 'font-weight="600"'))
