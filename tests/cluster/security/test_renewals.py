@@ -147,7 +147,10 @@ def test_no_link_to_a_mirror_outlasts_an_authority_by_a_late_hello(
         return data
 
     def has_dialled() -> bool:
-        assert read(reader, f"absent {time.monotonic()}") is None
+        """One question may go to the link that was cut, and a silent mirror is asked seldom."""
+        for _ in range(4):
+            assert reader.match([f"absent {time.monotonic()}"], exact=False) == 0
+            time.sleep(0.15)
         return bool(held)
 
     def a_late_hello_is_greeted() -> bool:
