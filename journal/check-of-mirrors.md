@@ -55,3 +55,8 @@ One run for each switch, on one shard:
 | `save-only-covered` | **Not caught** |
 
 So for those two rules, and the switches that were not tried, the evidence is [the simulator's and the model's](checking-mirrors.md).
+
+## After the last fixes
+
+Six runs of 45 s at `d095f2dd` had keepers, drives and sealed links. `mirrors`, `garbled-links`, `churn`, `stops` and `shutdowns` held. `upgrade-mirrors` had one
+miss in an inexact `match`, just after a rewrite. That looks like [bug 1100](bugs/1100-a-failover-hides-a-rewritten-block.md), and was not traced. A second seed of each was cut short, unjudged.

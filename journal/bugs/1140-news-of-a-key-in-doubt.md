@@ -20,3 +20,5 @@ Then a repair, a move or a `Disown` changes the holders. `Saved` waits for the d
 The leader does not close the epoch itself, since the owner may serve until it hears. A new value has no grant yet, so ordinary puts end no epoch.
 
 **The test.** `MirrorFeedsTest.NoHolderKeepsAnOldRecordOfAKeyInDoubt`, with the switch `lapse-untold-holders`. It shows what the holder hears, and does not play the stop. There is no test on real processes.
+
+**Not examined.** `Saved` also waits while a leader is unsure of its quorum. A renewal on a link's thread might pass it by one turn of the writer.
