@@ -154,8 +154,8 @@ std::string Simulation::who_has_missed_its_release() {
 // In a fleet that has healed, that is only for a pin whose new holder has no disk with room for it.
 bool Simulation::may_stay_former(const OwnerProcess& owner, const protocol::Value& value) {
   const master::ShardState& state = oracle_.state_of(shard_of(value.key, settings_.shards));
-  const protocol::Record* record = state.records().find(value.key);
-  if (record == nullptr || record->value.id != value.id || !record->pinned ||
+  const std::optional record = state.records().find(value.key);
+  if (!record || record->value.id != value.id || !record->pinned ||
       !state.handovers().is_former(value.key, owner.incarnation())) {
     return false;
   }

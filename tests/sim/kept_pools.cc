@@ -158,7 +158,7 @@ bool Oracle::is_kept(Incarnation holder, const protocol::Value& value) const {
 void Oracle::on_reclaimed(const master::Inherit& claim, Incarnation predecessor,
                           const master::ShardState& state) {
   ++world_.tally.reclaims;
-  const protocol::Record& record = *state.records().find(claim.key);
+  const protocol::Record record = *state.records().find(claim.key);
   world_.require(record.value.id == claim.value, "a copy was reclaimed for another value");
   world_.require(std::ranges::count(runs_with_pool_of(predecessor), claim.heir) > 0,
                  "a copy was reclaimed by an owner that is no heir of its holder");

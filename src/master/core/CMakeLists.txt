@@ -25,6 +25,7 @@ add_library(poolkv_master_core STATIC
   mirrors/mirror_choice.cc
   mirrors/mirror_feeds.cc
   mirrors/mirror_plan.cc
+  shard_state/copy_counts.cc
   shard_state/frozen_table.cc
   shard_state/record_page.cc
   shard_state/record_table.cc

@@ -46,7 +46,7 @@ class NamespacesTest : public testing::Test {
                                   .removals = space.removals})
         .decided.outcome;
   }
-  bool has(const Digest& key) const { return shard_.records().find(key) != nullptr; }
+  bool has(const Digest& key) const { return shard_.records().contains(key); }
   void settle() { to_shard(Settle{index_}); }
   void restore_from_snapshot() {
     ShardSnapshot snapshot(shard_);

@@ -37,9 +37,9 @@ TEST(RecordTable, AgreesWithAMapThroughGrowthAndErasure) {
   }
   ASSERT_EQ(table.size(), expected.size());
   for (const Digest& key : keys) {
-    const protocol::Record* record = table.find(key);
-    ASSERT_EQ(record != nullptr, expected.contains(key));
-    ASSERT_TRUE(record == nullptr || record->value.size == expected[key]);
+    const std::optional record = table.find(key);
+    ASSERT_EQ(record.has_value(), expected.contains(key));
+    ASSERT_TRUE(!record || record->value.size == expected[key]);
   }
   for (size_t page = 0; page < table.page_count(); ++page) {
     EXPECT_LT(table.page(page).size(), 400);
@@ -51,7 +51,7 @@ TEST(RecordTable, TellsApartKeysWithTheSameTag) {
   table.put(record_for({1, 7}, 1));
   table.put(record_for({2, 7}, 2));
   EXPECT_EQ(table.find({2, 7})->value.size, 2);
-  EXPECT_EQ(table.find({3, 7}), nullptr);
+  EXPECT_FALSE(table.contains({3, 7}));
 }
 
 // Puts, overwrites and evictions, through which pages grow, shrink and split.
@@ -119,10 +119,10 @@ TEST(RecordTable, IsReadFrozenWhileAnotherThreadChangesAndDestroysIt) {
 TEST(RecordTable, CopiesNoPageForAFrozenReader) {
   RecordTable table;
   table.put(record_for({1, 1}, 1));
-  const protocol::Record* before = table.find({1, 1});
+  const void* before = table.to_prefetch({1, 1}, 1).first;
   const auto frozen = table.freeze();
   table.put(record_for({1, 1}, 2));
-  EXPECT_EQ(table.find({1, 1}), before);
+  EXPECT_EQ(table.to_prefetch({1, 1}, 1).first, before);
   EXPECT_EQ(frozen->next_page()->records.at(0).value.size, 1);
 }
 

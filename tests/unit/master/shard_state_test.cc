@@ -31,7 +31,7 @@ class ShardStateTest : public testing::Test {
   static protocol::Put put_if_absent(uint64_t sequence) {
     return {{kKey, {kA, sequence}}, {kA, kB}, /*pin=*/false, /*if_absent=*/true};
   }
-  const protocol::Record& record() const { return *state_.records().find(kKey); }
+  protocol::Record record() const { return *state_.records().find(kKey); }
 
   ShardState state_;
   LogIndex index_{};

@@ -19,7 +19,7 @@ bool CrcMigration::is_active() const {
 }
 
 void CrcMigration::hurry(const Digest& key, Time now) {
-  if (const protocol::Record* record = is_active() ? state_.records().find(key) : nullptr) {
+  if (const std::optional record = is_active() ? state_.records().find(key) : std::nullopt) {
     open(*record, now);
   }
 }
@@ -58,8 +58,8 @@ void CrcMigration::open(const protocol::Record& record, Time now) {
 }
 
 bool CrcMigration::advance(const Digest& key, Poll& poll, Time now) {
-  const protocol::Record* record = state_.records().find(key);
-  if (record == nullptr || record->value.id != poll.value || !record->value.lacks_second_crc() ||
+  const std::optional record = state_.records().find(key);
+  if (!record || record->value.id != poll.value || !record->value.lacks_second_crc() ||
       state_.roster().is_lost(record->holders) || now >= poll.ends) {
     return false;
   }

@@ -34,13 +34,13 @@ bool HandoverQuestions::keeps_former(const protocol::Adopt& adopt) const {
 
 bool HandoverQuestions::is_news(const protocol::RowReport& report) const {
   const Handover* handover = state_.handovers().find(report.key);
-  const protocol::Record* record = state_.records().find(report.key);
-  return handover != nullptr && record != nullptr && handover->is_news(*record, report);
+  const std::optional record = state_.records().find(report.key);
+  return handover != nullptr && record && handover->is_news(*record, report);
 }
 
 void HandoverQuestions::dismiss(Incarnation owner, const Digest& key, WriteId value) {
-  const protocol::Record* record = state_.records().find(key);
-  if (record == nullptr || record->value.id != value || !state_.handovers().is_former(key, owner)) {
+  const std::optional record = state_.records().find(key);
+  if (!record || record->value.id != value || !state_.handovers().is_former(key, owner)) {
     leases_.send(owner, protocol::Released{key, value});
   } else {
     leases_.send(owner, protocol::Retained{key, value});
@@ -55,7 +55,7 @@ void HandoverQuestions::step(Time now) {
   auto next = all.lower_bound(next_);
   for (size_t left = kMostHandoversPerStep; left > 0 && next != all.end(); --left, ++next) {
     // A cleared value has no record, and its handover ends when it is swept.
-    if (const protocol::Record* record = state_.records().find(next->first)) {
+    if (const std::optional record = state_.records().find(next->first)) {
       ask(*record, next->second);
     }
   }

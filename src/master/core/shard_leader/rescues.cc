@@ -11,8 +11,8 @@ constexpr Duration kTimeForACache = 500ms;
 }  // namespace
 
 void Rescues::on_disown(const protocol::Disown& disown, Time now) {
-  const protocol::Record* record = state_.records().find(disown.key);
-  if (record == nullptr || !protocol::names(record->holders, disown.id.writer) ||
+  const std::optional record = state_.records().find(disown.key);
+  if (!record || !protocol::names(record->holders, disown.id.writer) ||
       grants_.caches(disown.key).empty()) {
     propose_(disown);
     return;
@@ -73,8 +73,8 @@ void Rescues::advance(const Digest& key, Time now) {
 
 bool Rescues::awaits_a_cache(Case& open, Time now) {
   const protocol::Disown& disown = open.disowns.front();
-  const protocol::Record* record = state_.records().find(disown.key);
-  if (now >= open.ends || record == nullptr || record->value.id != disown.value ||
+  const std::optional record = state_.records().find(disown.key);
+  if (now >= open.ends || !record || record->value.id != disown.value ||
       !state_.roster().is_last_holder(record->holders, disown.id.writer)) {
     return false;
   }

@@ -76,7 +76,7 @@ void Shortfall::on_record_changed(const Digest& key) {
   if (!zones_.has_zones()) {
     return;
   }
-  const protocol::Holders& holders = state_.records().find(key)->holders;
+  const protocol::Holders holders = state_.records().find(key)->holders;
   if (zones_.is_in_one_zone(holders)) {
     ++last_lap_.in_one_zone;
     this_lap_.in_one_zone += next_page_ > 0 ? 1 : 0;  // It may have passed the record.

@@ -14,8 +14,8 @@ using protocol::WriteOutcome;
 // on its way may end that row.
 void ShardState::carry_out(const protocol::Adopt& adopt, Effect& effect) {
   decide_once(adopt.id, adopt.key, adopt.floor, effect, [&] {
-    const Record* old = records_.find(adopt.key);
-    if (old == nullptr || old->value.id != adopt.value ||
+    const std::optional old = records_.find(adopt.key);
+    if (!old || old->value.id != adopt.value ||
         !roster_.can_replace(old->holders, adopt.replaces, adopt.id.writer)) {
       return WriteOutcome::kTimedOut;
     }
@@ -34,9 +34,8 @@ void ShardState::carry_out(const protocol::Adopt& adopt, Effect& effect) {
 void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
   decide_once(disown.id, disown.key, disown.floor, effect, [&] {
     const Incarnation holder = disown.id.writer;
-    const Record* record = records_.find(disown.key);
-    if (record == nullptr || record->value.id != disown.value ||
-        !protocol::names(record->holders, holder)) {
+    const std::optional record = records_.find(disown.key);
+    if (!record || record->value.id != disown.value || !protocol::names(record->holders, holder)) {
       return WriteOutcome::kTimedOut;
     }
     if (roster_.is_last_holder(record->holders, holder) && handovers_.find(disown.key) == nullptr) {
@@ -53,8 +52,8 @@ void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
 // A former holder may have become a holder since it said that it has no row. It then keeps its
 // place.
 void ShardState::carry_out(const protocol::RowReport& report, Effect& effect) {
-  const Record* record = records_.find(report.key);
-  if (record == nullptr || record->value.id != report.value) {
+  const std::optional record = records_.find(report.key);
+  if (!record || record->value.id != report.value) {
     return;
   }
   if (report.state == RowState::kMissing) {
@@ -73,9 +72,9 @@ void ShardState::carry_out(const protocol::RowReport& report, Effect& effect) {
 
 void ShardState::carry_out(const Inherit& claim, Effect& effect) {
   effect.key = claim.key;
-  const Record* record = records_.find(claim.key);
-  const bool is_current = record != nullptr && (record->value.id == claim.value ||
-                                                !enforced(Safeguard::kReclaimOwnValue));
+  const std::optional record = records_.find(claim.key);
+  const bool is_current =
+      record && (record->value.id == claim.value || !enforced(Safeguard::kReclaimOwnValue));
   if (is_current && protocol::names(record->holders, claim.heir)) {
     effect.asker = claim.heir;
   } else if (const auto place =
@@ -92,8 +91,9 @@ void ShardState::carry_out(const Inherit& claim, Effect& effect) {
 }
 
 bool ShardState::must_wait(const Inherit& claim) const {
-  const Record* record = *roster_.format < Format::k12 ? records_.find(claim.key) : nullptr;
-  if (record == nullptr || record->value.id != claim.value) {
+  const std::optional record =
+      *roster_.format < Format::k12 ? records_.find(claim.key) : std::nullopt;
+  if (!record || record->value.id != claim.value) {
     return false;
   }
   const std::optional<Incarnation> place = roster_.place_of_heir(record->holders, claim.heir);
@@ -120,8 +120,8 @@ bool ShardState::claim_as_former(const Inherit& claim) {
 
 void ShardState::carry_out(const Lose& lose, Effect& effect) {
   effect.key = lose.key;
-  const Record* record = records_.find(lose.key);
-  if (record == nullptr || !roster_.is_lost(record->holders)) {
+  const std::optional record = records_.find(lose.key);
+  if (!record || !roster_.is_lost(record->holders)) {
     return;
   }
   if (handovers_.find(lose.key) != nullptr && enforced(Safeguard::kFallBackToFormers)) {
@@ -148,8 +148,8 @@ void ShardState::fall_back(const Digest& key, Effect& effect) {
 void ShardState::carry_out(const Reinstate& reinstate, Effect& effect) {
   const auto& [key, former, awaited] = reinstate;
   effect.key = key;
-  const Record* record = records_.find(key);
-  if (record == nullptr || !handovers_.is_former(key, former) || !roster_.heir_of(awaited) ||
+  const std::optional record = records_.find(key);
+  if (!record || !handovers_.is_former(key, former) || !roster_.heir_of(awaited) ||
       !roster_.can_replace(record->holders, awaited, former) ||
       !enforced(Safeguard::kReinstateFormers)) {
     return;

@@ -70,8 +70,8 @@ bool ShardState::is_settled(LogIndex index) const {
 
 const Clear* ShardState::unsettled_clear(const Digest& key) const {
   const bool is_any = !clears_.empty() && !is_settled(clears_.back().index);
-  const Record* record = is_any ? records_.find_cleared(key) : nullptr;
-  return record != nullptr ? unsettled_clear(*record->generation) : nullptr;
+  const std::optional record = is_any ? records_.find_cleared(key) : std::nullopt;
+  return record ? unsettled_clear(*record->generation) : nullptr;
 }
 
 const Clear* ShardState::unsettled_clear(protocol::NamespaceGeneration ended) const {
