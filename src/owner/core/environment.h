@@ -30,6 +30,9 @@ class Host {
   virtual void set_masters(const std::vector<protocol::MasterInfo>& masters) = 0;
 
   virtual void reply(WorkerId worker, const protocol::WorkerReply& reply) = 0;
+  // One write of a request is decided, while the reply still waits for others.
+  virtual void on_partly_done(WorkerId /*worker*/, protocol::RequestId /*id*/, size_t /*index*/,
+                              protocol::WriteOutcome /*outcome*/) {}
   // With the sockets of its links, and ahead of any later reply. False if the worker gets nothing.
   [[nodiscard]] virtual bool lend_links(WorkerId worker, const protocol::Lent& lent) = 0;
 

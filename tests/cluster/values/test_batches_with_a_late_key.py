@@ -4,11 +4,10 @@ from collections.abc import Callable
 
 import poolkv
 from harness import PATIENCE, Cluster, put_eventually
-from known_bugs import known_bug, promise
 
 
-@known_bug(1102, by_a_race=True)
 def test_the_other_keys_are_acknowledged(start_cluster: Callable[..., Cluster]) -> None:
+    """Bug 1102."""
     fleet = start_cluster(flags=("--shards", 4))
     store = fleet.connect(0)
     put_eventually(store, "late", b"x", pin=True)
@@ -18,5 +17,4 @@ def test_the_other_keys_are_acknowledged(start_cluster: Callable[..., Cluster]) 
 
     late, new = store.put_many(["late", "new"], [b"y", b"y"], pin=True, if_absent=True, timeout=3)
     assert isinstance(late, poolkv.Refused)
-    with promise():
-        assert new is None
+    assert new is None

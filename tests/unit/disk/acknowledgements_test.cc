@@ -60,6 +60,37 @@ TEST_F(AcknowledgementsTest, AtItsDeadlineItIsUnknown) {
   }
 }
 
+TEST_F(AcknowledgementsTest, ALateKeyPutsOnlyItselfInDoubt) {
+  for (const WriteOutcome late : {kNoQuorum, kApplied}) {
+    held_.on_request(kWorker, writes_.back());
+    held_.on_partly_done({kWorker, kId}, 1, kApplied);
+    sift(held_, kNow);
+    sift(held_, held_.next_deadline());
+    durable_ = given_;
+    answer(held_, {late, kApplied});
+    EXPECT_EQ(sift(held_, kDeadline), (Outcomes{late == kApplied ? kUnknown : late, kApplied}));
+    EXPECT_EQ(held_.take_was_late(), late == kApplied);
+  }
+}
+
+TEST_F(AcknowledgementsTest, AnEarlyKeyNeedsItsOwnSyncToEnd) {
+  held_.on_request(kWorker, writes_.back());
+  held_.on_partly_done({kWorker, kId}, 1, kApplied);
+  sift(held_, kNow);
+  sift(held_, held_.next_deadline());
+  answer(held_, {kNoQuorum, kApplied});
+  EXPECT_EQ(sift(held_, kDeadline), (Outcomes{kNoQuorum, kUnknown}));
+}
+
+TEST_F(AcknowledgementsTest, AQuickBatchCostsOneSync) {
+  held_.on_request(kWorker, writes_.back());
+  held_.on_partly_done({kWorker, kId}, 1, kApplied);
+  sift(held_, kNow);
+  answer(held_, {kApplied, kApplied});
+  sift(held_, kNow + 1s);
+  EXPECT_EQ(given_, WitnessFiles::Ticket{1});
+}
+
 TEST_F(AcknowledgementsTest, ACancelledWriteIsUnknownAtOnce) {
   held_.on_request(kWorker, writes_.front());
   held_.on_request(kWorker, protocol::Cancel{{kId}});

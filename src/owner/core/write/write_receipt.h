@@ -30,6 +30,8 @@ class WriteReceipt {
       batch->reply.outcomes[index_] = outcome;
       if (--batch->open == 0) {
         batch->host.reply(batch->worker, batch->reply);
+      } else {
+        batch->host.on_partly_done(batch->worker, batch->reply.id, index_, outcome);
       }
     }
   }
