@@ -58,3 +58,9 @@ was found dead. Neither its log nor the kernel's had anything, and 50 more runs 
 signal that was meant for an earlier process with its number: `Node.kill` went by the number alone, and the machine has 32,768.
 So a test whose node had ended by itself could kill another test's. The harness now compares the process's time of birth
 (`tests/cluster/test_harness.py`). That this was the cause is not proven, so a crash is now reported with its exit status.
+
+## A thread that nobody joined
+
+`test_credentials_are_replaced_in_three_rounds` failed under ThreadSanitizer whenever the machine was slow, in 8 runs of 8 on four cores.
+An owner that stays away for two seconds is summoned on a thread, which the master joined only at its next summons, and so not at
+its exit. That thread is now detached. The harness says with which status a daemon has ended, and shows its log.

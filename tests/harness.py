@@ -215,7 +215,9 @@ class Node:
     def terminate(self) -> None:
         os.kill(self.pid, signal.SIGTERM)
         self._await_end()
-        assert not self._child or self._child.returncode == 0
+        assert not self._child or self._child.returncode == 0, (
+            f"{self.name} ended with {self._child.returncode}:\n{self.log()[-8000:]}"
+        )
 
     def stop_for_restart(self) -> None:
         os.kill(self.pid, signal.SIGUSR2)

@@ -78,7 +78,9 @@ void Summoner::poll(const Master& master, Time now) {
   owners.resize(std::min(owners.size(), kMostCallsInARound));
   std::packaged_task<void()> task(std::bind_front(summon, owners, encode(summons), credentials_));
   calls_ = task.get_future();
-  caller_ = try_thread(std::move(task));
+  if (std::jthread caller = try_thread(std::move(task)); caller.joinable()) {
+    caller.detach();  // It owns all that it uses.
+  }
 }
 
 }  // namespace poolkv::master

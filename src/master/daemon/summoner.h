@@ -1,7 +1,6 @@
 #pragma once
 
 #include <future>
-#include <thread>
 
 #include "master/core/master.h"
 #include "net/tls/credentials.h"
@@ -21,7 +20,6 @@ class Summoner {
   Ticker rounds_{2s};
   std::set<std::string> absent_;  // In the last round.
   std::future<void> calls_;
-  std::jthread caller_;
 };
 
 }  // namespace poolkv::master
