@@ -1,7 +1,8 @@
 # Runs stages side by side, for scripts/test and .ci/run. Set `logs` to a folder, then source this.
 #
 # Real clusters lose their leases without cores, so each stage that has them gets cores of its own.
-# What only computes takes the time that they leave. With few cores, the stages run in turn.
+# What only computes ends before they begin: even at idle priority, it makes each put ten times as
+# slow. With few cores, the stages run in turn.
 
 read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
 readonly cores overlaps=$((${#cores[@]} >= 16))
@@ -56,7 +57,7 @@ on_cores() {
   "$@"
 }
 
-# in_spare_time PROGRAM...: on any core, whenever nothing else wants it.
+# in_spare_time PROGRAM...: on any core, whenever no other stage wants it.
 in_spare_time() {
   chrt --idle 0 "$@"
 }

@@ -158,3 +158,9 @@ if(POOLKV_SABOTAGE)
   set_tests_properties(cores_without_owners-witness PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=owners-witness)
 endif()
+
+# It plays all threads on one, so the thread sanitizer would find nothing.
+if(POOLKV_SANITIZE STREQUAL "thread")
+  set_target_properties(cores_test PROPERTIES EXCLUDE_FROM_ALL ON)
+  set_tests_properties(cores_test PROPERTIES DISABLED ON)
+endif()
