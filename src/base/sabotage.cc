@@ -30,6 +30,7 @@ Safeguard named(std::string_view name) {
       {"read-notices-first", Safeguard::kReadNoticesFirst},
       {"keep-order-in-lanes", Safeguard::kKeepOrderInLanes},
       {"time-posted-revocations", Safeguard::kTimePostedRevocations},
+      {"end-runs-first", Safeguard::kEndRunsFirst},
       {"fresh-found", Safeguard::kFreshFound},
       {"end-loans", Safeguard::kEndLoans},
       {"fence-loans", Safeguard::kFenceLoans},

@@ -34,6 +34,7 @@ enum class Safeguard {
   kReadNoticesFirst,         // A link thread reads its notices before it answers.
   kKeepOrderInLanes,         // No Forget passes a later grant.
   kTimePostedRevocations,    // A revocation or a fence is timed from when it was posted.
+  kEndRunsFirst,             // No other message to its owner passes a run that is being gathered.
   // Direct reads.
   kFreshFound,   // Without a grant, a read takes no record from a lookup that was sent before it.
   kEndLoans,     // A worker believes no bytes after its loan's end,

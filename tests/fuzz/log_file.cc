@@ -33,8 +33,10 @@ void run(Input& input) {
       const auto* record = std::get_if<consensus::LogRecord>(&item);
       for (const consensus::Entry& entry :
            record ? record->entries : std::vector<consensus::Entry>()) {
-        (void)decode_each<master::ShardCommand>(
-            entry.data, [&](const auto& command) { state.apply(LogIndex{place}, command); });
+        (void)decode_each<master::ShardCommand>(entry.data, [&](auto& command) {
+          master::for_each_single(
+              command, [&](const auto& single) { state.apply(LogIndex{place}, single); });
+        });
       }
     });
   }

@@ -32,6 +32,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/repair_targets.cc
   shard_leader/repairer.cc
   shard_leader/rescues.cc
+  shard_leader/run_gatherer.cc
   membership/order_checks.cc
   membership/owner_links.cc
   quotas/pin_allowances.cc

@@ -6,19 +6,20 @@
 
 namespace poolkv::master {
 
-// The key that a request or a command is about, or null.
+// The key that a request or a command is about. Null if it has none, or many.
+const Digest* key_in(const auto& body) {
+  if constexpr (requires { body.key; }) {
+    return &body.key;
+  } else if constexpr (requires { body.value.key; }) {
+    return &body.value.key;
+  } else {
+    return nullptr;
+  }
+}
+
 template <class... Bodies>
 const Digest* key_of(const std::variant<Bodies...>& message) {
-  const auto key = [](const auto& body) -> const Digest* {
-    if constexpr (requires { body.key; }) {
-      return &body.key;
-    } else if constexpr (requires { body.value.key; }) {
-      return &body.value.key;
-    } else {
-      return nullptr;
-    }
-  };
-  return std::visit(key, message);
+  return std::visit([](const auto& body) { return key_in(body); }, message);
 }
 
 }  // namespace poolkv::master

@@ -6,7 +6,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
                                handover_test.cc shutdown_test.cc departures_test.cc borrowed_budgets_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
   last_copies_test.cc pin_room_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
-  mirror_feeds_test.cc reachability_test.cc mirror_reads_test.cc
+  mirror_feeds_test.cc reachability_test.cc mirror_reads_test.cc runs_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
   crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
@@ -132,6 +132,8 @@ if(POOLKV_SABOTAGE)
                     *.AnOverwrittenKeyIsWithheld* *.AMirrorResumesWith* *.AMirrorOfAnotherHistory*)
   list(APPEND safeguards tell-holders-at-once lapse-untold-holders)
   list(APPEND tests *.NoRenewalPassesTheNews* *.NoHolderKeepsAnOldRecord*)
+  list(APPEND safeguards end-runs-first)
+  list(APPEND tests RunsTest.NoRenewalPasses*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

@@ -1,8 +1,23 @@
 #include "master/core/frontend/link_gate.h"
 
+#include "protocol/runs.h"
+
 namespace poolkv::master {
 
 using enum LinkGate::Verdict;
+
+namespace {
+
+// A run goes into the log as it is, so its size must be bounded here.
+bool is_sound(const protocol::ShardRequest& request) {
+  const Overloaded has_its_blocks{
+      []<protocol::IsRun Run>(const Run& run) { return is_well_formed(run); },
+      [](const auto& /*single*/) { return true; },
+  };
+  return acts_for_its_owner(request) && std::visit(has_its_blocks, request.body);
+}
+
+}  // namespace
 
 LinkGate::Verdict LinkGate::check(const protocol::ToMaster& message, const FleetState& fleet) {
   const protocol::Sender sender = sender_of(message);
@@ -12,7 +27,7 @@ LinkGate::Verdict LinkGate::check(const protocol::ToMaster& message, const Fleet
     return kClose;
   }
   if (const auto* request = std::get_if<protocol::ShardRequest>(&message);
-      request != nullptr && !acts_for_its_owner(*request)) {
+      request != nullptr && !is_sound(*request)) {
     return kClose;
   }
   if (claimed != nullptr) {

@@ -13,14 +13,15 @@ char short_tag_of(const Digest& key) {
 }  // namespace
 
 void Unapplied::append(LogIndex index, ByteSpan entry) {
-  const auto note = [&](const ShardCommand& command) {
-    if (const Digest* key = key_of(command)) {
+  const auto note_single = [&]<class Command>(const Command& command) {
+    if constexpr (std::is_same_v<Command, Roster>) {
+      roster_ = newest_roster(command);
+    } else if (const Digest* key = key_in(command)) {
       changes_.push_back({index, *key});
       tags_.push_back(short_tag_of(*key));
-    } else if (const auto* roster = std::get_if<Roster>(&command)) {
-      roster_ = newest_roster(*roster);
     }
   };
+  const auto note = [&](const ShardCommand& command) { visit_blocks(note_single, command); };
   // An entry that cannot be read stops the replica only if it commits.
   std::ignore = decode_each_marked<ShardCommand>(entry, note);
 }
