@@ -27,7 +27,17 @@ The price is that making a key needs a connected client, for the fleet's secret,
 
 GCC made vectors of a plain loop only at `-O3`, so they are written out.
 
-The engines' other backends keep plain keys. vLLM's tier, LMCache and some of SGLang's calls give a block's hash without its place.
+Every call must give a block the same tag, or it misses. So a backend has tags only if **all** of its calls show the block's place.
+
+| Backend | Its calls | Keys |
+|---|---|---|
+| vLLM's connector | It has the request. | Tagged |
+| vLLM's tier | Each lookup and job has the request's keys, with the token at which each ends. | Tagged |
+| LMCache | They have a hash, a rank and a salt. A tag by the salt would put a whole model into one shard. | Plain |
+| SGLang 1.0.2 | An option adds `prefix_keys`, but we read that they are no place. A prefetch's leave out the pages of the node at which it begins, a trimmed head is not added to them, and calls without `interface_v1` have none. | Plain |
+
+Three more hooks into SGLang's private parts could mend its `prefix_keys`. A path that they missed would cost hits in silence, and most of
+those paths do not run on a CPU, so we did not build them.
 
 ## Where runs begin
 

@@ -17,10 +17,11 @@ from vllm.v1.kv_offload.async_lookup import AsyncLookupManager
 from vllm.v1.kv_offload.base import LookupResult, Medium, OffloadKey, ReqContext
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, TransferJob
 
-from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
+from poolkv.integrations._cache import TAG_BYTES, Block, Deadline, TaggedCache, fingerprint
 from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
 from poolkv.integrations._loan import Loan, UnderLoan
+from poolkv.integrations.vllm.tier_tags import ChunkTags
 from poolkv.integrations.vllm.weights.refusals import refuse_untrue_hashes
 from poolkv.integrations.vllm.weights.resets import Reset
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
@@ -98,7 +99,9 @@ class PoolKVTier(SecondaryTierManager):
         self._loan = Loan()
         self._watcher.resets.is_held_up = self._holds_up
         self._watcher.before_reset.append(self._take_back_chunks)
-        self._cache = BlockCache(**settings)
+        self._cache = TaggedCache(**settings)
+        self._config = offloading_spec.config
+        self._tags: dict[str, ChunkTags] = {}  # Of the requests that this step has looked up.
         if self.access_mode.value != "read":
             self._watcher.resets.clear_pool = self._cache.clear
         log_facts(namespace=self._cache.namespace, values={"format": self._format})
@@ -113,7 +116,9 @@ class PoolKVTier(SecondaryTierManager):
         self._lookups = _Lookups(self.tier_type, self._contains)
 
     def lookup(self, key: OffloadKey, req_context: ReqContext) -> LookupResult:
-        found = self._lookups.lookup(key, req_context)
+        if not (tags := self._tags.get(req_context.req_id)):
+            tags = self._tags[req_context.req_id] = ChunkTags(self._config, req_context)
+        found = self._lookups.lookup(tags.tagged(key), req_context)
         if found is None or (found and self._watcher.is_auditing()):
             return LookupResult.RETRY
         return LookupResult.HIT if found else LookupResult.MISS
@@ -135,6 +140,7 @@ class PoolKVTier(SecondaryTierManager):
         return [self._finish(job, keys, flags) for (job, keys), flags in self._jobs.take_finished()]
 
     def on_schedule_end(self, context: Any) -> None:
+        self._tags.clear()
         self._lookups.flush()
 
     def on_request_finished(self, req_context: ReqContext) -> None:
@@ -175,8 +181,9 @@ class PoolKVTier(SecondaryTierManager):
             _log.warning("going on without poolkv until /pause?clear_cache=true: weights changed")
 
     def _names(self, keys: list[OffloadKey]) -> list[bytes]:
+        """Here and in lookups and jobs, each key is behind its tag."""
         prefix = f"vllm/{self._watcher.name}/{self._format[:16]}/".encode()
-        return [prefix + key for key in keys]
+        return [key[:TAG_BYTES] + prefix + key[TAG_BYTES:] for key in keys]
 
     def _contains(self, keys: list[OffloadKey]) -> list[bool]:
         if not self._is_in_pool():
@@ -195,7 +202,7 @@ class PoolKVTier(SecondaryTierManager):
     def _submit(
         self, job: TransferJob, move: Callable[[list[bytes], list[Block], Deadline], list[bool]]
     ) -> None:
-        keys = list(job.keys)
+        keys = [*map(ChunkTags(self._config, job.req_context).tagged, job.keys)]
         chunks = [int(chunk) for chunk in job.chunk_ids]
         names, is_in_pool = self._names(keys), self._is_in_pool()
         deadline = UnderLoan(self._cache.timeout, self._loan)
@@ -217,10 +224,11 @@ class PoolKVTier(SecondaryTierManager):
             self._lookups.mark_miss(set(keys).difference(moved))
         else:
             self._lookups.mark_present(moved)
+        untagged = [OffloadKey(key[TAG_BYTES:]) for key in moved]
         return JobResult(
             job_id=job.job_id,
             success=all(flags),
-            successful_keys=moved if job.is_promotion and not all(flags) else None,
+            successful_keys=untagged if job.is_promotion and not all(flags) else None,
             transfer_time=time.monotonic() - job.submit_time,
             transfer_bytes=len(moved) * self.block_size_bytes,
         )
