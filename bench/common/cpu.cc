@@ -96,10 +96,12 @@ std::vector<ThreadTime> thread_times(pid_t process) {
   for (const auto& entry :
        std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", gone)) {
     ThreadTime& thread = threads.emplace_back(std::stoi(entry.path().filename()));
-    int64_t nanoseconds = 0;
+    int64_t used = 0;
+    int64_t waited = 0;
     std::ifstream(entry.path() / "comm") >> thread.name;
-    std::ifstream(entry.path() / "schedstat") >> nanoseconds;
-    thread.used = Duration(nanoseconds);
+    std::ifstream(entry.path() / "schedstat") >> used >> waited;
+    thread.used = Duration(used);
+    thread.waited = Duration(waited);
   }
   return threads;
 }

@@ -49,6 +49,7 @@ struct ThreadTime {
   pid_t id = 0;
   std::string name;
   Duration used{};
+  Duration waited{};  // For a core.
 };
 
 // Empty if the process is gone.

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "admin/status.h"
 #include "bench/common/cpu.h"
 #include "bench/common/scratch_cluster.h"
 
@@ -26,10 +27,10 @@ class Masters {
   // An error if one has stopped by itself, as it does at a broken invariant.
   Result<> check_running() const;
 
-  void note_killed(const std::string& name) { killed_.insert(name); }
-
-  // Kills those that lead most, at the same moment, and returns their names.
-  Result<std::vector<std::string>> kill_busiest(size_t count);
+  Result<admin::FleetStatus> status() const;
+  // The names of those that lead most. They must be a minority.
+  Result<std::vector<std::string>> busiest(size_t count) const;
+  void kill(const std::vector<std::string>& names);
   // As an operator would: starts a master on an empty disk for each that is lost, adds it, and
   // removes the lost one. Returns once every shard has moved.
   Result<> replace(const std::vector<std::string>& lost);
