@@ -106,7 +106,7 @@ struct Fill {
   HintSince<Format::k12, bool> is_told_to_stop;
   // It can exchange values with hardly any other owner: see owner/core/peers/reachability.h.
   HintSince<Format::k13, bool> is_cut_off;
-  HintSince<Format::k13, bool> declines_tables;  // No shard should make it a mirror.
+  HintSince<Format::k13, bool> declines_tables;  // This shard should not make it a mirror.
 
   bool writes_pins() const { return *durability != Durability::kNone; }
 };

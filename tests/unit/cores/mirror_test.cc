@@ -84,6 +84,11 @@ class MirrorTest : public testing::Test {
     return std::get<Request>(*found);
   }
 
+  bool declines(GroupId shard) {
+    links_.renew_lease(shard);
+    return *latest<protocol::Renew>().fill.declines_tables;
+  }
+
   void keep_sent(ByteSpan batch) {
     EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, kNewestFormat, [&](const auto& message) {
       if (const auto* request = std::get_if<protocol::ShardRequest>(&message)) {
@@ -269,13 +274,30 @@ TEST_F(MirrorTest, KeepsNoMoreThanItsAllowance) {
   const uint64_t bytes = mirror_.totals(state_.now).bytes;
   follower_.step(bytes);
   EXPECT_EQ(vote_on(kKey), present());
-  EXPECT_FALSE(follower_.lacks_memory());
+  EXPECT_FALSE(declines(kShard));
   follower_.step(bytes - 1);
-  EXPECT_TRUE(follower_.lacks_memory());
+  EXPECT_TRUE(declines(kShard));
   feed({.stage = FeedStage::kWhole, .listed = {record_of(kOther)}});
   EXPECT_EQ(vote_on(kKey), Vote{});
   EXPECT_EQ(mirror_.totals(state_.now).bytes, 0);
   EXPECT_EQ(latest<protocol::Confirm>().revocations, 3);
+}
+
+TEST_F(MirrorTest, ATableTooManyCostsItNoOther) {
+  constexpr GroupId kWholeShard{2};
+  constexpr Digest kItsKey{UINT64_MAX, 0};
+  links_.on_leading(link_, {kWholeShard, Term{1}});
+  follower_.on_enlisted(kWholeShard);
+  links_.on_renewed(kWholeShard, {.sent = state_.now, .roster = LogIndex{1}});
+  follower_.on_changes(kWholeShard, {.stage = FeedStage::kBegin, .listed = {record_of(kItsKey)}});
+  follower_.on_changes(kWholeShard, {FeedStage::kWhole, LogIndex{7}, kPosition});
+  const uint64_t bytes = mirror_.totals(state_.now).bytes;
+
+  feed({.stage = FeedStage::kBegin, .listed = {record_of(kKey)}});
+  follower_.step(bytes);
+  EXPECT_TRUE(declines(kShard));
+  EXPECT_FALSE(declines(kWholeShard));
+  EXPECT_EQ(vote_on(kItsKey), present(record_of(kItsKey)));
 }
 
 TEST_F(MirrorTest, ReportsUsesToTheLeaderButAHotKeysOnlyNowAndThen) {

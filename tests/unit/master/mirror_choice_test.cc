@@ -85,8 +85,9 @@ class MirrorChoiceTest : public testing::Test {
     for (const Roster::Entry& entry : roster_.entries) {
       if (!paused_.contains(entry.incarnation)) {
         const Route route{&notices_, LinkId{1}, kNewestFormat};
-        leader.leases.open(entry.incarnation, Epoch{1}, route, now_, cleared);
-        leader.leases.extend(entry.incarnation, now_);
+        const Time renewed = now_ - since_renewal_[entry.incarnation];
+        leader.leases.open(entry.incarnation, Epoch{1}, route, renewed, cleared);
+        leader.leases.extend(entry.incarnation, renewed);
       }
     }
     leader.leases.expire(now_, cleared);
@@ -126,6 +127,7 @@ class MirrorChoiceTest : public testing::Test {
   Time now_{1s};
   Roster roster_{.format = kNewestFormat};
   std::set<Incarnation> paused_;
+  std::map<Incarnation, Duration> since_renewal_;
   std::atomic<uint64_t> loads_ = 0;
   Notices notices_;
   std::deque<Leader> leaders_;
@@ -233,6 +235,15 @@ TEST_F(MirrorChoiceTest, AStallOfAllOwnersLoadsNothing) {
   pass(1500ms);
   paused_.clear();
   pass(1s);
+  EXPECT_EQ(loads_, 96);
+}
+
+TEST_F(MirrorChoiceTest, MirrorsThatLagNearlyAlikeAreBothKept) {
+  start_fleet(3);
+  since_renewal_ = {{Incarnation{1}, protocol::kRenewalInterval + 110ms},
+                    {Incarnation{2}, protocol::kRenewalInterval + 90ms},
+                    {Incarnation{3}, protocol::kRenewalInterval + 90ms}};
+  pass(3s);
   EXPECT_EQ(loads_, 96);
 }
 

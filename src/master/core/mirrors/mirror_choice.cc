@@ -107,10 +107,12 @@ bool MirrorChoice::is_faulty(const Feed& feed, Time now) const {
     return true;
   }
   const int strikes = strikes_.at(feed.owner);
-  const bool has_prompt_partner = std::ranges::any_of(feeds_.feeds(), [&](const Feed& other) {
-    return other.has_confirmed_table() && strikes_.at(other.owner) == 0;
-  });
-  if (has_prompt_partner) {
+  // A leader that is short of cores makes both lag alike, and one may just miss its strike.
+  const auto is_prompt_beside_it = [&](const Feed& other) {
+    return other.has_confirmed_table() && strikes_.at(other.owner) == 0 &&
+           lag_of(other, now) + kNoticeableLag < lag_of(feed, now);
+  };
+  if (std::ranges::any_of(feeds_.feeds(), is_prompt_beside_it)) {
     return strikes >= (feed.is_whole() ? kStrikesOfAMirror : kStrikesOfANewcomer);
   }
   return strikes >= kStrikesWithoutPartner && lag_of(feed, now) >= protocol::kLateAnswer;

@@ -41,6 +41,7 @@ class MasterLinks {
     virtual void on_new_epoch(GroupId shard, bool has_later_term) = 0;
     virtual void on_renewed(GroupId shard, Time deadline, LogIndex roster) = 0;
     virtual bool keeps_earlier_lease(GroupId shard) const = 0;
+    virtual bool declines_table(GroupId shard) const = 0;
   };
 
   MasterLinks(const LocalState& state, FleetSelector fleet_selector, Hooks hooks)

@@ -109,14 +109,23 @@ void FeedFollower::step(uint64_t allowance) {
       leave_earlier_lease(id);
     }
   }
-  // Until it is dismissed it goes on confirming, which is safe since it abstains.
-  for (size_t index = shards_.size(); index-- > 1 && bytes() > allowance;) {
-    drop(static_cast<GroupId>(index));
-    lacks_memory_until_ = state_.now + kRestAfterLackOfMemory;
-  }
+  keep_within(allowance);
   for (int chunks = 0; chunks < kChunksFreedPerStep && !dropped_.empty(); ++chunks) {
     if (!dropped_.back().free_a_chunk()) {
       dropped_.pop_back();
+    }
+  }
+}
+
+// Tables that answer nobody yet go first. Until it is dismissed it goes on confirming, which is
+// safe since it abstains.
+void FeedFollower::keep_within(uint64_t allowance) {
+  for (const Stage stage : {Stage::kLoading, Stage::kEarlier, Stage::kWhole}) {
+    for (size_t index = shards_.size(); index-- > 1;) {
+      if (shards_[index].stage == stage && bytes() > allowance) {
+        drop(static_cast<GroupId>(index));
+        lacks_memory_until_ = state_.now + kRestAfterLackOfMemory;
+      }
     }
   }
 }
@@ -163,6 +172,12 @@ void FeedFollower::on_renewed(GroupId id, Time deadline, LogIndex roster) {
 bool FeedFollower::keeps_earlier_lease(GroupId id) const {
   return raw(id) < shards_.size() && shards_[raw(id)].earlier_deadline &&
          enforced(Safeguard::kMirrorTellsEarlierLease);
+}
+
+// If it gave up the tables that fit too, those would overflow the next owners in their turn.
+bool FeedFollower::declines_table(GroupId id) const {
+  return state_.now < lacks_memory_until_ &&
+         (raw(id) >= shards_.size() || shards_[raw(id)].stage == Stage::kNone);
 }
 
 // Only a registered owner has replies, and that knows its name and the number of shards.

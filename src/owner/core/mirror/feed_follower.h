@@ -22,11 +22,9 @@ class FeedFollower : private MasterLinks::LeaseObserver {
 
   // Before each flush of MasterLinks.
   void poll();
-  // Every few tens of milliseconds. It drops tables while they take more than `allowance` bytes.
+  // Every few tens of milliseconds. It drops tables while they take more than `allowance` bytes,
+  // and for some minutes declines all but those that it has kept.
   void step(uint64_t allowance = UINT64_MAX);
-
-  // Whether it has lately had to, so that leaders should enlist others.
-  bool lacks_memory() const { return state_.now < lacks_memory_until_; }
 
  private:
   enum class Stage : uint8_t {
@@ -52,10 +50,12 @@ class FeedFollower : private MasterLinks::LeaseObserver {
   void on_new_epoch(GroupId id, bool has_later_term) override;
   void on_renewed(GroupId id, Time deadline, LogIndex roster) override;
   bool keeps_earlier_lease(GroupId id) const override;
+  bool declines_table(GroupId id) const override;
 
   Shard& at(GroupId id);
   void apply(GroupId id, const protocol::Changes& changes);
   void report_uses();
+  void keep_within(uint64_t allowance);
   uint64_t bytes() const;
   void drop(GroupId id);
   void show(GroupId id);
