@@ -57,3 +57,20 @@ A memfd has no limit of its own, so backing one that does not fit ends in the OO
 error. The owner therefore compares the pool with `MemAvailable` and with every cgroup above it first.
 It waits only while that figure is rising, as it does when a dead owner's pool is being unmapped.
 Another process can still take the memory between the check and the end of the start.
+
+## NUMA nodes and swap
+
+Workers on every socket read the whole pool, so no node is the right one for a value. Left to the first touch, the pool follows the threads
+that fill it. An owner that is confined to a few cores would then take one node's memory, and only that node's bandwidth.
+
+| Option | Verdict |
+|---|---|
+| `MPOL_INTERLEAVE` on the mapping | By our reading, it goes by a small page's index. A huge page is made where its first small page lies, so with two nodes all of a file's would lie on one. It would also take a GPU's memory, where that is a node. Not tried. |
+| libnuma | A dependency for two system calls. |
+| **Each step of 32 MiB prefers the next node that has processors** | Chosen. A node that is full is passed over, and an operator's own policy stands. |
+
+In an emulated guest with Linux 6.12, two nodes with processors and one without, each of the two got exactly half, in huge pages and in small ones.
+**No host with several real nodes has run it**, so its gain is not measured. Where a container forbids `set_mempolicy`, the first touch decides as before.
+
+The pool is locked with `MLOCK_ONFAULT`, so that an heir need not map a whole pool before it serves. Between two owners a kept pool is not locked.
+An owner that may not lock it starts all the same, since poolkv needs no root, and warns if the host has swap.

@@ -25,4 +25,9 @@ bool make_huge_page(const SharedMemory& segment, uint64_t offset) {
          madvise(segment.mapping.at<void>(offset), kHugePageBytes, kMadviseCollapse) == 0;
 }
 
+bool lock_in_memory(const SharedMemory& segment) {
+  const MutableByteSpan bytes = segment.mapping.bytes();
+  return mlock2(bytes.data(), bytes.size(), MLOCK_ONFAULT) == 0;
+}
+
 }  // namespace poolkv::pool

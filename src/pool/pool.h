@@ -28,6 +28,7 @@ class Pool final : public SharedIndexWriter {
   // Each but the last has kSegmentBytes, and the last may reach beyond `size`.
   const std::vector<SharedMemory>& segments() const { return segments_.memory; }
   uint64_t huge_page_bytes() const { return segments_.huge_page_bytes; }
+  bool is_locked() const { return segments_.is_locked; }
   const Fd& index_file() const { return index_file_; }
   const Fd& annex_file() const { return annex_.file; }
   Annex& annex() const { return *annex_.mapping.at<Annex>(0); }

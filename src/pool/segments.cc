@@ -13,6 +13,7 @@
 #include "base/thread.h"
 #include "pool/available_memory.h"
 #include "pool/backing.h"
+#include "pool/numa.h"
 #include "pool/overhead.h"
 
 namespace poolkv::pool {
@@ -72,6 +73,7 @@ Result<> back_in_parallel(Segments& all, bool collapse) {
   const uint64_t steps_in_segment =
       round_up(all.memory[0].mapping.bytes().size(), kStepBytes) / kStepBytes;
   const uint64_t steps = steps_in_segment * segments.size();
+  const std::vector<unsigned> nodes = nodes_to_spread_over();
   std::atomic<uint64_t> next = 0;
   std::atomic<uint64_t> huge_bytes = 0;
   std::atomic<bool> failed = false;
@@ -82,6 +84,7 @@ Result<> back_in_parallel(Segments& all, bool collapse) {
       if (offset >= segment.mapping.bytes().size()) {
         continue;
       }
+      const NodeTurn turn(nodes, offset / kStepBytes);
       if (const std::optional<uint64_t> huge = back(segment, offset, collapse)) {
         huge_bytes += *huge;
       } else {
@@ -149,6 +152,7 @@ Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge, KeptSegmen
     }
     memory.push_back(*std::move(segment));
   }
+  segments.is_locked = std::ranges::all_of(memory, lock_in_memory);
   if (Result<> backed = back_in_parallel(segments, huge == HugePages::kIfOffered); !backed) {
     return backed.error();
   }

@@ -1,4 +1,4 @@
-poolkv_test(pool_test SOURCES available_memory_test.cc pool_test.cc LIBRARIES poolkv_pool)
+poolkv_test(pool_test SOURCES available_memory_test.cc pool_test.cc segments_test.cc LIBRARIES poolkv_pool)
 poolkv_test(read_lease_stress_test SOURCES read_lease_stress_test.cc LIBRARIES poolkv_client_harness)
 
 if(POOLKV_SABOTAGE)
