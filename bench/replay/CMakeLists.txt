@@ -5,7 +5,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS stores/mooncake_b
 
 add_library(poolkv_bench_replayer STATIC
   crew.cc director.cc experiment.cc figures.cc holder.cc ledger.cc player.cc seat.cc summary.cc victims.cc
-  savers.cc script.cc worker.cc
+  records.cc savers.cc script.cc worker.cc
   comparison.cc
   stores/buffers.cc stores/loopback.cc stores/peer.cc stores/sockets_of.cc
   stores/mooncake.cc stores/mooncake_session.cc

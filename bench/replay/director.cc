@@ -52,11 +52,11 @@ class Director {
         crew_(store, stage_, layout, threads),
         recording_{stage_.outcomes} {}
 
-  Result<Recording> run(const std::string& title) {
+  Result<Recording> run(const std::string& title, std::optional<Time> start) {
     if (const Result<> ready = wait_for(Stage::Phase::kReady, kLongestCrewStart); !ready) {
       return ready.error();
     }
-    stage_.start() = recording_.start = Clock::now() + 2 * kTick;
+    stage_.start() = recording_.start = start.value_or(Clock::now() + 2 * kTick);
     // In a process of its own, since asking for a status can take long while a node is down.
     Child sampler = Child::fork([this] { return sample_fill(); });
     if (const Result<> played = follow_trace(title); !played) {
@@ -209,8 +209,8 @@ class Director {
 }  // namespace
 
 Result<Recording> direct(const Trace& trace, Store& store, Layout layout, uint32_t threads,
-                         const std::string& title) {
-  return Director(trace, store, layout, threads).run(title);
+                         const std::string& title, std::optional<Time> start) {
+  return Director(trace, store, layout, threads).run(title, start);
 }
 
 }  // namespace poolkv::bench

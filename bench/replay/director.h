@@ -30,8 +30,8 @@ struct Recording {
   uint64_t cold_buffers = 0;  // Calls that had to touch fresh memory of the worker's.
 };
 
-// The trace must fit the layout.
+// The trace must fit the layout. Without a `start`, it begins once the workers have connected.
 Result<Recording> direct(const Trace& trace, Store& store, Layout layout, uint32_t threads,
-                         const std::string& title);
+                         const std::string& title, std::optional<Time> start = {});
 
 }  // namespace poolkv::bench

@@ -32,6 +32,7 @@ struct Experiment {
   uint32_t busy_hosts = 0;
   uint32_t threads = 4;
   std::string dir;
+  std::string records_path;
   std::string server_flags;
   StoreOptions store_options;
   Seat seat;

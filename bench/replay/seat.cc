@@ -1,27 +1,29 @@
 #include "bench/replay/seat.h"
 
-#include <thread>
-
 #include "bench/common/payload.h"
+#include "bench/common/process.h"
 #include "bench/replay/stores/poolkv_session.h"
 
 namespace poolkv::bench {
 namespace {
 
+constexpr Duration kTimeToConnect = 1s;
+
 class OneOwner final : public Store {
  public:
-  OneOwner(std::string socket, StoreShape shape) : socket_(std::move(socket)), shape_(shape) {}
+  OneOwner(std::string socket, StoreShape shape, bool copies) : socket_(std::move(socket)), shape_(shape), copies_(copies) {}
 
   StoreShape shape() const override { return shape_; }
   std::vector<StoreProcess> processes() const override { return {}; }
-  Result<std::unique_ptr<Session>> connect(const Needs& /*needs*/) const override {
-    return connect_poolkv(socket_);
+  Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
+    return copies_ ? connect_poolkv_with_copies(socket_, needs) : connect_poolkv(socket_);
   }
   std::optional<Fill> fill() const override { return std::nullopt; }
 
  private:
   std::string socket_;
   StoreShape shape_;
+  bool copies_;
 };
 
 }  // namespace
@@ -33,15 +35,16 @@ void Seat::declare(Flags& flags) {
   flags.add("--seat", &host, "Which host that is, from 0");
   flags.add("--start-at", &start_at,
             "The Unix time at which all seats start. It also names the run");
+  flags.add("--seat-from", &from, "Join this many seconds after the others have started");
 }
 
-Result<std::unique_ptr<Store>> Seat::attach(const StoreOptions& fleet) const {
+Result<std::unique_ptr<Store>> Seat::attach(const StoreOptions& fleet, bool copies) const {
   if (host >= fleet.hosts) {
     return Error{ErrorCode::kInvalidArgument, "--seat must be below --owners"};
   }
   const StoreShape shape{fleet.masters, fleet.hosts, fleet.hosts * fleet.pool_bytes,
                          fleet.replicas};
-  return {std::make_unique<OneOwner>(socket, shape)};
+  return {std::make_unique<OneOwner>(socket, shape, copies)};
 }
 
 Result<Trace> Seat::own_part(const Trace& whole) const {
@@ -50,7 +53,7 @@ Result<Trace> Seat::own_part(const Trace& whole) const {
     if (request.op != Op::kRestore || !whole.faults.empty()) {
       return Error{ErrorCode::kInvalidArgument, "a seat can play only restores, and no faults"};
     }
-    if (request.host == host) {
+    if (request.host == host && request.due >= from * 1s) {
       part.requests.push_back(request);
       part.requests.back().host = 0;
     }
@@ -58,14 +61,16 @@ Result<Trace> Seat::own_part(const Trace& whole) const {
   return part;
 }
 
-Result<> Seat::await_start() const {
-  const std::chrono::sys_seconds start{std::chrono::seconds(start_at)};
-  if (std::chrono::system_clock::now() > start) {
+Result<Time> Seat::await_start() const {
+  const std::chrono::sys_seconds by_calendar{std::chrono::seconds(start_at)};
+  const Time start = Clock::now() + (by_calendar - std::chrono::system_clock::now());
+  const Time own_start = start + duration_cast<Duration>(from * 1s);
+  if (Clock::now() > own_start) {
     return Error{ErrorCode::kInvalidArgument,
                  "--start-at has passed; give every seat a later time"};
   }
-  std::this_thread::sleep_until(start);
-  return {};
+  sleep_until(own_start - kTimeToConnect);
+  return start;
 }
 
 }  // namespace poolkv::bench

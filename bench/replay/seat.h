@@ -12,13 +12,15 @@ struct Seat {
   bool is_taken() const { return !socket.empty(); }
 
   // `fleet` tells the number of owners, the size of their pools, and R.
-  Result<std::unique_ptr<Store>> attach(const StoreOptions& fleet) const;
+  Result<std::unique_ptr<Store>> attach(const StoreOptions& fleet, bool copies) const;
   Result<Trace> own_part(const Trace& whole) const;
-  Result<> await_start() const;
+  // Returns the trace's time 0, just early enough for the workers to connect.
+  Result<Time> await_start() const;
 
   std::string socket;
   uint32_t host = 0;
   uint64_t start_at = 0;
+  double from = 0;  // Seconds.
 };
 
 }  // namespace poolkv::bench
