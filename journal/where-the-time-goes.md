@@ -9,3 +9,108 @@ One machine cannot say. No fleet of over 100 owners has run there with TLS, sinc
 
 A rehearsal on 20 hosts showed what the machines can carry. Their network is tunnelled through their own cores: TCP moves
 about 117 MB/s, and a bare round trip takes 2 ms at the median and 50 at the p99. So the blocks are a sixteenth of the real size.
+
+**The answer is yes.** No block of 33 million was wrong, and no daemon ended by itself. No fault raised the other hosts'
+p99 over its phase by more than a quarter. A typical restore takes twice its limit. What gives first is one shard, which
+holds half of all values.
+
+## The fleet
+
+`python3 -m bench.fleet` ran it, at the first build of 0.4 with mirrors and sealed links. Each figure is from one run.
+
+| | |
+|---|---|
+| Machines | 600 were not to be had. So **600 owners shared 210 VMs**, two or three on each, with a core for each owner. Five masters had a VM of 8 cores each. |
+| Owners | Default settings, pools of 96 MiB, ten zones, no keepers. Owners that share a VM share its zone. |
+| Load | `chat` with copies, at a twentieth of the target's rate: 5,900 restores and 15,000 puts a second, in blocks of 16 to 512 KiB. Each restore begins with a `match`. |
+| Links | With all sending at once, TCP gave an owner 44 MB/s, and under 19 for a tenth of them. |
+| Cores | The fastest hashed 2.4 times as fast as the slowest. The hypervisors took 16% of their time, and up to 63%. |
+
+**A restore's limit** is two median bare round trips, to look up and to fetch, and its remote bytes at 44 MB/s. The round
+trips are UDP echoes between all hosts, during the same phase. The limit leaves their tail out, so the table gives that too.
+
+## Requests
+
+Each pair is the p50 and the p99 in ms, from when a request was due, on the hosts that the fault did not strike.
+*Sound* hosts lost under a tenth of their time to the hypervisor, which about half did.
+
+| Phase | Restore | On sound hosts | Limit | Bare round trip | Save | Byte hits | Reads by masters | Puts refused |
+|---|---|---|---|---|---|---|---|---|
+| Fill | 28, 309 | 21, 147 | 9, 40 | 4.1, 66 | 67, 693 | 75% | 25% | 0 |
+| **Calm** | **29, 501** | **22, 137** | **14, 55** | 4.1, 110 | 77, 649 | 81% | 19% | 0.03% |
+| A master is killed | 24, 430 | 19, 126 | 13, 63 | 3.9, 104 | 79, 546 | 80% | 13% | 0.04% |
+| It returns | 23, 343 | 18, 116 | 13, 67 | 3.9, 85 | 74, 495 | 80% | 8% | 0.18% |
+| A zone of 60 is killed | 18, 569 | 13, 119 | 11, 67 | 3.7, 139 | 67, 413 | 77% | 6% | 0.34% |
+| It returns, empty | 21, 435 | 16, 108 | 12, 69 | 4.0, 101 | 74, 428 | 78% | 8% | 0.26% |
+| *Another run:* 400 hosts, calm | 27, 255 | 22, 98 | 9, 56 | 3.3, 48 | 76, 302 | 72% | 46% | 0 |
+| 200 more join at once | 27, 284 | 23, 102 | 8, 66 | 3.4, 58 | 80, 377 | 70% | 29% | 0.01% |
+| *Another run:* calm | | 27, 150 | | | | 81% | | 0 on sound hosts |
+| A master is cut off | | 24, 172 | | | | 80% | | 0 |
+| A zone of 60 is cut off | | 19, 183 | | | | 77% | | 0 |
+| It is connected again | | 20, 138 | | | | 78% | | 0 |
+
+An ideal LRU hits 81%, and 35% of the hits were local. In the first run 587 of the other hosts' 900,000 restores failed.
+In the worst 1.5 s after the zone was cut off, the p99 was 2.2 times calm's.
+
+| Calm, mean ms | In all | Waiting to start | `match` | Between worker and owner | Lookup | Connecting | Transfer | Copy |
+|---|---|---|---|---|---|---|---|---|
+| A typical restore, of 0.6 MiB | 29 | 0.4 | 11 | 0.6 | 9 | 0.2 | 11 | 0.0 |
+| The slowest 1% | 2,400 | 1,500 | 175 | 59 | 309 | 122 | 370 | 0.6 |
+| The slowest 1% on sound hosts, in the third run | 221 | 1 | 17 | 3 | 27 | 44 | 144 | |
+
+The lookup, of the blocks beyond the `match`, overlaps the transfer. **A save takes 19 bare round trips**, where its copy,
+its commit and its mirror need about six. Saves report no phases, so the rest is not split.
+
+## Phases
+
+| Seconds until | Half | 90% | The last | Limit |
+|---|---|---|---|---|
+| The masters are ready, when all machines start at once | 0.9 | | 0.9 | An election |
+| The owners are ready | 2.3 | 3.1 | 3.5 | About 1: that, and 600 handshakes on each master |
+| A pool is 90% full, from the job's start | 30 | 33 | 62, and three never | 28, at this rate of saves |
+| A master that was killed is ready again | | | 2.2 | |
+| A zone's copies are repaired, of 82,000 | by 9 | 26 | 42 | 6.5 of waiting, and 0.3 at TCP's rate |
+| The returned owners are ready | 11.5 | 11.6 | 11.7 | They served within 1 s, and waited for that repair. |
+| 200 new owners are ready | 1.9 | 2.2 | 2.3 | |
+| A host's last bad request after each fault | 0 | 0 | The phase's end | |
+
+A bad request failed, was refused, or took five times calm's p99. Nine hosts in ten had none in any phase, and the last
+had them in calm too. The returned hosts themselves needed 8 s to work off their backlog, and then had 2.3 times the others' p99.
+
+## The machines' time
+
+| Share of the cores, calm | Daemon | Workers | Sending: the tunnel and interrupts | Disk | Stolen | Meters | Idle |
+|---|---|---|---|---|---|---|---|
+| The faster half of the hosts | 12% | 1% | 18% | 0 | 5% | 2% | 63% |
+| All hosts | 14% | 2% | 17% | 0 | 16% | 2% | 50% |
+| The slowest tenth | 18% | 2% | 11% | 0 | **43%** | 2% | 24% |
+| Masters | 15% | | 20% | 1% | 15% | | 49% |
+
+**The hosts mostly wait**, for two round trips of lookups and then for the bytes. **The last are last because their
+machines are slower:** the five slowest lost 62% of their time, and had up to four threads waiting for each core. They are
+no more often mirrors than the rest.
+
+A master spends 0.5 cores on links, 0.3 on consensus, 0.2 on writers and 0.1 on its log. The owners send 41,000 frames a
+second, and 20,000 when idle, since each renews its leases with every master five times a second.
+
+**Wrong guess: that handshakes make a return costly.** An owner ends with 3,500 links, at about 2 ms each, and they are
+half of its work for the first 100 s. But that is 7% of its own core. They only filled a machine that all owners shared.
+
+## Pushing it
+
+| | Restore | On sound hosts | Save | Byte hits | Reads by masters | Puts refused | The busiest mirror's questions a second |
+|---|---|---|---|---|---|---|---|
+| Calm | 25, 312 | 20, 119 | 82, 416 | 81% | 20% | 0 | 7,200, and the median one's 85 |
+| All 600 restore one new prefix of 2 MiB at once; limit 64 | 136, 380 | 119, 279 | | 100% | 27% | | |
+| Twice the load | 33, 594 | 27, 493 | 105, 877 | 72% of 76 | 24% | 0 | 15,800 |
+| 4 times | 133, 2,310 | 115, 826 | 2,250, 9,600 | 27% | 37% | **82%** | 27,100 |
+| 8 times | 3,630, 5,320 | 2,930, 5,230 | 863, 6,220 | 15% | 60% | 92% | 29,600 |
+| Calm again | 30, 274 | 26, 138 | 92, 1,020 | 71% of 75 | 47% | 5%, nearly all in its first 6 s | |
+
+**One shard holds 51% of the values, and three hold 76%.** `chat`'s busiest prompt has two blocks, and blocks 1 to 15
+[share a tag](tags.md#where-runs-begin). So most conversations lie in their prompt's shard, however many shards there are.
+Eight hosts never showed it, and `control` has no common prompt. That shard's leader takes half of the saves, and its two
+mirrors nearly half of the questions. It also sets the pace of a repair, with 256 orders at a time.
+
+In the overload the masters used 16% of their cores, and sent 74,000 to 80,000 packets a second, about
+[what their tunnels carry](full-rate.md#on-separate-machines). Leaders moved 33 times. Saves went on at 16,000 to 19,000 puts a second.

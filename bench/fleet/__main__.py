@@ -34,6 +34,7 @@ def main() -> None:
     add("--load", type=float, default=1, help="of `chat`, where the plan does not multiply it")
     add("--shrink", type=int, default=4, help="divides the blocks' sizes")
     add("--seed", type=int, default=1)
+    add("--replay-flags", default="", help="more flags for `poolkv-bench replay`")
     add("--shorten", type=float, default=1, help="divides the plan's times, for a rehearsal")
     add("--linger", type=float, default=8, help="seconds that daemons stay after the plan")
     parser = argparse.ArgumentParser("python3 -m bench.fleet", description=__doc__)

@@ -53,6 +53,8 @@ class Machine:
         self.threads = meters.ThreadTimes()
         self.record: Record = {"role": self.role, "index": self.index, "cores": os.cpu_count()}
         self.record |= {"plan": options.plan, "shorten": options.shorten}
+        host = self.own.rpartition(":")[0]
+        self.record["sharers"] = max(1, sum(each.startswith(f"{host}:") for each in options.hosts))
         self.record |= {"starts": [], "samples": [], "metrics": [], "statuses": []}
 
     def now(self) -> float:
@@ -152,11 +154,12 @@ class Machine:
     def start_replay(self, number: int, job: Job) -> subprocess.Popen[bytes]:
         options = self.options
         command = [f"{options.programs}/poolkv-bench", "replay", "--store=poolkv-copies"]
-        command += [f"--owners={len(options.hosts)}", f"--pool={options.pool}", "--lookups=always"]
+        command += [f"--owners={len(options.hosts)}", f"--pool={options.pool}"]
         command += [f"--seat={self.index}", f"--seat-socket={self.folder}/owner.sock"]
         command += [f"--start-at={options.start_at + int(job.at)}", "--workers=1", "--threads=8"]
         command += [f"--seat-from={max(0, self.joins_at - job.at)}"]
         command += [f"--records={self.folder}/{number}.csv", f"--json={self.folder}/{number}.json"]
+        command += options.replay_flags.split()
         if job.is_stampede:
             write_stampedes(self.folder / "stampedes.jsonl", job, len(options.hosts))
             command += [f"--trace={self.folder}/stampedes.jsonl"]

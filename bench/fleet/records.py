@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from bench.fleet.meters import CPU_STATES
 from bench.fleet.plans import PLANS, Phase
 
 Record = dict[str, Any]
@@ -58,7 +59,11 @@ def growth(machine: Record, phase: Phase) -> Counter[str]:
         min(machine["samples"], key=lambda sample: abs(sample["at"] - time))
         for time in (phase.begin, phase.end)
     )
-    return Counter({name: count - first.get(name, 0) for name, count in last.items()})
+    grown = Counter({name: count - first.get(name, 0) for name, count in last.items()})
+    for name in grown:
+        if name.startswith(("cpu.", "tcp.")):  # Hosts that share a machine each take their part.
+            grown[name] //= machine["sharers"]
+    return grown
 
 
 class Fleet:
@@ -88,6 +93,15 @@ class Fleet:
             for host in self.hosts
             for outage in self.plan.outages_of("host", host["index"])
             if outage.begin < phase.end and outage.end >= phase.begin
+        ]
+
+    def hosts_with_their_cores(self, phase: Phase) -> list[int]:
+        """Those whose hypervisors took under a tenth of their time."""
+        counts = {host["index"]: growth(host, phase) for host in self.hosts}
+        return [
+            index
+            for index, count in counts.items()
+            if 10 * count["cpu.stolen"] < sum(count[f"cpu.{state}"] for state in CPU_STATES)
         ]
 
     def others_during(self, phase: Phase) -> Requests:

@@ -29,10 +29,14 @@ def ms(microseconds: ArrayLike) -> str:
 def limits(fleet: Fleet) -> Iterator[Row]:
     rates = [host["bytes_per_second"] for host in fleet.hosts]
     speeds = [host["hashed_mb_per_second"] for host in fleet.hosts]
+    number = fleet.plan.phases.index(fleet.calm)
+    tables = [host["metrics"][number].get("owner_mirrored_records", 0) for host in fleet.hosts]
+    values = sum(master["metrics"][number].get("master_values", 0) for master in fleet.masters)
     yield {
         "Hosts, masters": f"{len(fleet.hosts)}, {len(fleet.masters)}",
         "Bare TCP, all at once, MB/s: least, p10, p50": spread(rates, (0, 10, 50), 1e6),
         "A core's hashing, MB/s: least, p10, p50, most": spread(speeds, (0, 10, 50, 100)),
+        "Values on the fullest mirror": f"{max(tables) / max(1, values):.0%}",
         "Ideal LRU's hits": ", ".join(
             f"{replay.get('ideal_hits', 0):.1%}" for replay in fleet.hosts[0]["replays"]
         ),
@@ -49,18 +53,24 @@ def least_restores_us(fleet: Fleet, some: Requests, phase: Phase) -> ArrayLike:
 def service(fleet: Fleet) -> Iterator[Row]:
     for phase in fleet.plan.phases[1:]:
         some = fleet.others_during(phase)
+        reads = max(1, fleet.counted(phase, "owner_reads_total"))
         by_masters = fleet.counted(phase, "owner_reads_by_masters_total")
+        sound = some.where(np.isin(some["host"], fleet.hosts_with_their_cores(phase)))
+        everyone = fleet.requests.during(phase)
+        struck = everyone.where(np.isin(everyone["host"], fleet.struck_hosts(phase)))
         yield {
             "Phase": phase.name,
             "Restores": f"{len(some)}",
             "GB/s": f"{some['hit_kib'].sum() * 1024 / (phase.end - phase.begin) / 1e9:.1f}",
             "Restore, ms": ms(some["restore_us"]),
+            "With under 10% stolen": ms(sound["restore_us"]),
+            "On the struck hosts": ms(struck["restore_us"]),
             "Its limit": ms(least_restores_us(fleet, some, phase)),
             "Bare round trip": ms(fleet.round_trips_us(phase)),
             "Save": ms(some.saves()["save_us"]),
             "Hits": f"{some.share('hit_kib', 'hit_kib', 'missed_kib'):.1%}",
             "Local": f"{some.share('local_hits', 'hits'):.0%}",
-            "Asked a master": f"{by_masters / max(1, len(some)):.1%}",
+            "Reads by masters": f"{by_masters / reads:.1%}",
             "Failed": f"{some['failed'].sum()}",
             "Puts refused": f"{some.share('refused_puts', 'puts'):.2%}",
             "Links opened": f"{fleet.counted(phase, 'transfer_connections_opened_total'):.0f}",
