@@ -10,7 +10,7 @@ One machine cannot say. No fleet of over 100 owners has run there with TLS, sinc
 A rehearsal on 20 hosts showed what the machines can carry. Their network is tunnelled through their own cores: TCP moves
 about 117 MB/s, and a bare round trip takes 2 ms at the median and 50 at the p99. So the blocks are a sixteenth of the real size.
 
-**The answer is yes.** No block of 33 million was wrong, and no daemon ended by itself. No fault raised the other hosts'
+**The answer is yes.** No block of over 25 million was wrong, and no daemon ended by itself. No fault raised the other hosts'
 p99 over its phase by more than a quarter. A typical restore takes twice its limit. What gives first is one shard, which
 holds half of all values.
 
@@ -43,7 +43,7 @@ Each pair is the p50 and the p99 in ms, from when a request was due, on the host
 | A zone of 60 is killed | 18, 569 | 13, 119 | 11, 67 | 3.7, 139 | 67, 413 | 77% | 6% | 0.34% |
 | It returns, empty | 21, 435 | 16, 108 | 12, 69 | 4.0, 101 | 74, 428 | 78% | 8% | 0.26% |
 | *Another run:* 400 hosts, calm | 27, 255 | 22, 98 | 9, 56 | 3.3, 48 | 76, 302 | 72% | 46% | 0 |
-| 200 more join at once | 27, 284 | 23, 102 | 8, 66 | 3.4, 58 | 80, 377 | 70% | 29% | 0.01% |
+| 200 more join at once, without workers | 27, 284 | 23, 102 | 8, 66 | 3.4, 58 | 80, 377 | 70% | 29% | 0.01% |
 | *Another run:* calm | | 27, 150 | | | | 81% | | 0 on sound hosts |
 | A master is cut off | | 24, 172 | | | | 80% | | 0 |
 | A zone of 60 is cut off | | 19, 183 | | | | 77% | | 0 |
@@ -67,15 +67,15 @@ its commit and its mirror need about six. Saves report no phases, so the rest is
 |---|---|---|---|---|
 | The masters are ready, when all machines start at once | 0.9 | | 0.9 | An election |
 | The owners are ready | 2.3 | 3.1 | 3.5 | About 1: that, and 600 handshakes on each master |
-| A pool is 90% full, from the job's start | 30 | 33 | 62, and three never | 28, at this rate of saves |
+| A pool is 90% full, from the job's start | 30 | 33 | 62, and three never | The load sets it |
 | A master that was killed is ready again | | | 2.2 | |
-| A zone's copies are repaired, of 82,000 | by 9 | 26 | 42 | 6.5 of waiting, and 0.3 at TCP's rate |
+| A zone's copies are repaired, of an estimated 82,000 | 9 | 22 | 42 | 6.5 of waiting, and 0.3 at TCP's rate |
 | The returned owners are ready | 11.5 | 11.6 | 11.7 | They served within 1 s, and waited for that repair. |
 | 200 new owners are ready | 1.9 | 2.2 | 2.3 | |
 | A host's last bad request after each fault | 0 | 0 | The phase's end | |
 
-A bad request failed, was refused, or took five times calm's p99. Nine hosts in ten had none in any phase, and the last
-had them in calm too. The returned hosts themselves needed 8 s to work off their backlog, and then had 2.3 times the others' p99.
+A bad request failed, was refused, or took five times calm's p99. After each fault, nine hosts in ten had none, and the
+last had them in calm too. The returned hosts themselves needed 8 s to work off their backlog, and then had 2.3 times the others' p99.
 
 ## The machines' time
 
@@ -110,7 +110,7 @@ half of its work for the first 100 s. But that is 7% of its own core. They only 
 **One shard holds 51% of the values, and three hold 76%.** `chat`'s busiest prompt has two blocks, and blocks 1 to 15
 [share a tag](tags.md#where-runs-begin). So most conversations lie in their prompt's shard, however many shards there are.
 Eight hosts never showed it, and `control` has no common prompt. That shard's leader takes half of the saves, and its two
-mirrors nearly half of the questions. It also sets the pace of a repair, with 256 orders at a time.
+mirrors two fifths of the questions. It also sets the pace of a repair, with 256 orders at a time.
 
 In the overload the masters used 16% of their cores, and sent 74,000 to 80,000 packets a second, about
 [what their tunnels carry](full-rate.md#on-separate-machines). Leaders moved 33 times. Saves went on at 16,000 to 19,000 puts a second.

@@ -12,7 +12,9 @@ CPU_STATES = ("user", "nice", "system", "idle", "disk", "irq", "softirq", "stole
 
 def machine_counts() -> dict[str, int]:
     ticks = Path("/proc/stat").read_text().split()[1:]
-    counts = {f"cpu.{name}": int(n) * MS_PER_TICK for name, n in zip(CPU_STATES, ticks, strict=False)}
+    counts = {
+        f"cpu.{name}": int(n) * MS_PER_TICK for name, n in zip(CPU_STATES, ticks, strict=False)
+    }
     rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     tcp = dict(zip(*(row for row in rows if row[0] == "Tcp:"), strict=True))
     return counts | {f"tcp.{name}": int(tcp[name]) for name in ("OutSegs", "RetransSegs")}
@@ -26,7 +28,7 @@ def family_of(pid: int) -> list[int]:
 
 
 class ThreadTimes:
-    """The milliseconds that threads ran and waited for a core, including threads that have ended."""
+    """The milliseconds that threads ran and waited for a core, even if they have ended since."""
 
     def __init__(self) -> None:
         self._threads: dict[str, tuple[str, int, int]] = {}

@@ -113,6 +113,7 @@ class Fleet:
         number = self.plan.phases.index(phase)
         total = 0.0
         for host in self.hosts:
-            before, after = ([{}, *host["metrics"]][n].get(metric, 0) for n in (number, number + 1))
+            counts = [0, *(metrics.get(metric, 0) for metrics in host["metrics"])]
+            before, after = counts[number : number + 2]
             total += after - before if after >= before else after
         return total

@@ -8,15 +8,23 @@ namespace poolkv::bench {
 namespace {
 
 constexpr Duration kTimeToConnect = 1s;
+constexpr Duration kLongestOwnersStart = 30s;  // On a host that joins late.
 
 class OneOwner final : public Store {
  public:
-  OneOwner(std::string socket, StoreShape shape, bool copies) : socket_(std::move(socket)), shape_(shape), copies_(copies) {}
+  OneOwner(std::string socket, StoreShape shape, bool copies)
+      : socket_(std::move(socket)), shape_(shape), copies_(copies) {}
 
   StoreShape shape() const override { return shape_; }
   std::vector<StoreProcess> processes() const override { return {}; }
   Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
-    return copies_ ? connect_poolkv_with_copies(socket_, needs) : connect_poolkv(socket_);
+    for (const Time deadline = Clock::now() + kLongestOwnersStart;;
+         sleep_until(Clock::now() + 20ms)) {
+      auto session = copies_ ? connect_poolkv_with_copies(socket_, needs) : connect_poolkv(socket_);
+      if (session || Clock::now() > deadline) {
+        return session;
+      }
+    }
   }
   std::optional<Fill> fill() const override { return std::nullopt; }
 
