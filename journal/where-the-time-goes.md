@@ -10,7 +10,7 @@ One machine cannot say. No fleet of over 100 owners has run there with TLS, sinc
 A rehearsal on 20 hosts showed what the machines can carry. Their network is tunnelled through their own cores: TCP moves
 about 117 MB/s, and a bare round trip takes 2 ms at the median and 50 at the p99. So the blocks are a sixteenth of the real size.
 
-**The answer is yes.** No block of over 25 million was wrong, and no daemon ended by itself. No fault raised the other hosts'
+**The answer is yes.** No block of 29 million was wrong, and no daemon ended by itself. No fault raised the other hosts'
 p99 over its phase by more than a quarter. A typical restore takes twice its limit. What gives first is one shard, which
 holds half of all values.
 
