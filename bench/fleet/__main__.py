@@ -30,6 +30,7 @@ def main() -> None:
     add("--out", required=True, type=Path, help="the folder for this machine's record")
     add("--programs", default="build/bin")
     add("--bind", default="0.0.0.0", help="the address to listen on")
+    add("--store", default="poolkv-copies", help="or memcached-tls, with the plan `steady` alone")
     add("--pool", default="256MiB")
     add("--load", type=float, default=1, help="of `chat`, where the plan does not multiply it")
     add("--shrink", type=int, default=4, help="divides the blocks' sizes")
@@ -47,6 +48,11 @@ def main() -> None:
         from bench.fleet import table  # It needs NumPy, which the fleet's machines may lack.
 
         raise SystemExit(table.show(options.records))
+    if not options.store.startswith("poolkv") and (options.role, options.plan) != (
+        "host",
+        "steady",
+    ):
+        parser.error("another --store has only hosts, and only --plan steady")
     options.daemon_flags = daemon_flags
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     Machine(options, PLANS[options.plan].shortened(options.shorten)).run()

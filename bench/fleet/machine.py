@@ -48,6 +48,7 @@ class Machine:
         self.http_port = self.port + 2
         self.outages = plan.outages_of(self.role, self.index)
         self.joins_at = next((each.end for each in self.outages if each.begin == 0), 0)
+        self.has_daemon = options.store.startswith("poolkv")  # A replay starts its own memcached.
         self.daemon: subprocess.Popen[bytes] | None = None
         self.replays: list[subprocess.Popen[bytes]] = []
         self.threads = meters.ThreadTimes()
@@ -95,8 +96,9 @@ class Machine:
             in_background(watch)
         if self.name == "master0":
             in_background(self.sample_status)
-        self.sleep_until(self.joins_at)
-        self.start_daemon()
+        if self.has_daemon:
+            self.sleep_until(self.joins_at)
+            self.start_daemon()
         for outage in self.outages:
             if outage.begin > 0:
                 self.sleep_until(outage.begin)
@@ -108,7 +110,7 @@ class Machine:
         for replay in self.replays:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 replay.wait(max(0, self.plan.end + LONGEST_OVERRUN - self.now()))
-        self.record["daemon_ended"] = self.daemon is None or self.daemon.poll() is not None
+        self.record["daemon_ended"] = self.daemon is not None and self.daemon.poll() is not None
 
     def daemon_command(self, program: str, role: str) -> list[str]:
         masters = ",".join(f"master{n}={each}" for n, each in enumerate(self.options.masters))
@@ -153,9 +155,14 @@ class Machine:
 
     def start_replay(self, number: int, job: Job) -> subprocess.Popen[bytes]:
         options = self.options
-        command = [f"{options.programs}/poolkv-bench", "replay", "--store=poolkv-copies"]
+        command = [f"{options.programs}/poolkv-bench", "replay", f"--store={options.store}"]
         command += [f"--owners={len(options.hosts)}", f"--pool={options.pool}"]
-        command += [f"--seat={self.index}", f"--seat-socket={self.folder}/owner.sock"]
+        command += [f"--seat={self.index}"]
+        if self.has_daemon:
+            command += [f"--seat-socket={self.folder}/owner.sock"]
+        else:
+            servers = ",".join("{}:{}".format(*address_of(host)) for host in options.hosts)
+            command += [f"--seat-servers={servers}", f"--seat-credentials={options.credentials}"]
         command += [f"--start-at={options.start_at + int(job.at)}", "--workers=1", "--threads=8"]
         command += [f"--seat-from={max(0, self.joins_at - job.at)}"]
         command += [f"--records={self.folder}/{number}.csv", f"--json={self.folder}/{number}.json"]
@@ -236,6 +243,7 @@ class Machine:
                     columns.setdefault(name, []).append(to_three_digits(int(value)))
 
     def add_warnings(self) -> None:
+        (self.folder / "daemon.log").touch()
         lines = (self.folder / "daemon.log").read_text(errors="replace").splitlines()
         kinds = Counter(re.sub(r"\d+", "N", line)[:200] for line in lines if "info" not in line)
         self.record["warnings"] = dict(kinds.most_common(20))

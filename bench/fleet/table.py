@@ -138,7 +138,7 @@ def core_shares(machines: list[Record], phase: Phase) -> Row:
 
 def cores(fleet: Fleet) -> Iterator[Row]:
     for role, machines in (("hosts", fleet.hosts), ("masters", fleet.masters)):
-        for phase in fleet.plan.phases:
+        for phase in fleet.plan.phases if machines else []:
             yield {"Share of the cores": f"{role}, {phase.name}"} | core_shares(machines, phase)
 
 

@@ -40,19 +40,33 @@ void Seat::declare(Flags& flags) {
   flags.add("--seat-socket", &socket,
             "Play one host of a running fleet through this socket; --owners, --pool and --replicas "
             "describe the fleet");
+  flags.add(
+      "--seat-servers", &servers,
+      "Or start this host's memcached, which listens on all addresses; IP:PORT for each host");
+  flags.add("--seat-credentials", &credentials, "For those with TLS, from `poolkv credentials`");
   flags.add("--seat", &host, "Which host that is, from 0");
   flags.add("--start-at", &start_at,
             "The Unix time at which all seats start. It also names the run");
   flags.add("--seat-from", &from, "Join this many seconds after the others have started");
 }
 
-Result<std::unique_ptr<Store>> Seat::attach(const StoreOptions& fleet, bool copies) const {
-  if (host >= fleet.hosts) {
-    return Error{ErrorCode::kInvalidArgument, "--seat must be below --owners"};
+Result<> Seat::check(std::string_view store_name, uint32_t hosts) const {
+  const bool suits =
+      socket.empty() ? store_name.starts_with("memcached") && servers.size() == hosts
+                     : servers.empty() && (store_name == "poolkv" || store_name == "poolkv-copies");
+  if (!suits) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "give --seat-socket with --store poolkv or poolkv-copies, or --seat-servers for "
+                 "all --owners with memcached or memcached-tls"};
   }
+  return host < hosts ? Result<>()
+                      : Error{ErrorCode::kInvalidArgument, "--seat must be below --owners"};
+}
+
+std::unique_ptr<Store> Seat::attach(const StoreOptions& fleet, bool copies) const {
   const StoreShape shape{fleet.masters, fleet.hosts, fleet.hosts * fleet.pool_bytes,
                          fleet.replicas};
-  return {std::make_unique<OneOwner>(socket, shape, copies)};
+  return std::make_unique<OneOwner>(socket, shape, copies);
 }
 
 Result<Trace> Seat::own_part(const Trace& whole) const {

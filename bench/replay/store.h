@@ -121,6 +121,11 @@ struct StoreOptions {
   std::string programs;  // The folder with poolkv's daemons, if not this program's.
   std::string peers;     // The folder that `make peers` fills.
   std::string scratch;
+  // Where a sharded peer runs on separate machines: each host's server, as IP:PORT, which of them
+  // is to be started here, and the folder from `poolkv credentials` that they share.
+  std::vector<std::string> servers;
+  uint32_t own_server = 0;
+  std::string credentials;
 };
 
 // A running store. It keeps no threads, since the replay forks.

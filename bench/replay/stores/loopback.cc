@@ -15,7 +15,6 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr const char* kPlainHost = "127.0.0.1";
 // All workers dial at once, tens of thousands of times.
 constexpr Duration kLongestHandshake = 60s;
 
@@ -56,12 +55,13 @@ uint16_t free_port() {
   }
 }
 
-Result<Fd> connect_to(uint16_t port) {
-  return dial(kPlainHost, port);
+Result<Fd> connect_to(uint16_t port, const char* host) {
+  return dial(host, port);
 }
 
-Result<net::Stream> connect_by_tls(uint16_t port, const net::Credentials& credentials) {
-  Result<Fd> fd = dial(kTlsHost, port);
+Result<net::Stream> connect_by_tls(uint16_t port, const net::Credentials& credentials,
+                                   const char* host) {
+  Result<Fd> fd = dial(host, port);
   if (!fd) {
     return fd.error();
   }
@@ -77,7 +77,7 @@ Result<net::Stream> connect_by_tls(uint16_t port, const net::Credentials& creden
       return stream;
     }
   }
-  return Error{ErrorCode::kSystem, fmt::format("{}:{} does not shake hands", kTlsHost, port)};
+  return Error{ErrorCode::kSystem, fmt::format("{}:{} does not shake hands", host, port)};
 }
 
 std::optional<double> ask_number(uint16_t port, std::string_view request, std::string_view label) {

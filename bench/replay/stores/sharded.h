@@ -10,7 +10,14 @@ namespace poolkv::bench {
 // copies.
 class ShardedPeer : public Peer {
  public:
+  struct Address {
+    std::string host;
+    uint16_t port = 0;
+  };
+
   ShardedPeer(const StoreOptions& options, Dialect dialect) : Peer(options), dialect_(dialect) {}
+
+  ~ShardedPeer() override;
 
   Result<> start() override;
   StoreShape shape() const final { return {0, options_.hosts, server_bytes() * options_.hosts, 1}; }
@@ -22,13 +29,17 @@ class ShardedPeer : public Peer {
   virtual std::optional<double> stored_bytes(uint16_t port) const = 0;
 
   uint64_t server_bytes() const { return options_.pool_bytes / options_.replicas; }
-  const std::vector<uint16_t>& ports() const { return ports_; }
+  const std::vector<uint16_t>& ports() const { return ports_; }  // Of this machine's servers.
+  bool is_apart() const { return !options_.servers.empty(); }
 
   net::Credentials credentials_;  // With these, workers speak TLS.
 
  private:
+  Result<> start_server_at(uint16_t port);
+
   Dialect dialect_;
   std::vector<uint16_t> ports_;
+  std::vector<Address> servers_;
 };
 
 }  // namespace poolkv::bench
