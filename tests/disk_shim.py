@@ -32,9 +32,10 @@ class DiskShim:
             *argv,
         ]
 
-    def set(self, fault: str | None) -> None:
+    def set(self, fault: str | None, drive: Path | None = None) -> None:
+        """Of every drive, unless one is given."""
         assert fault is None or fault in FAULTS
-        self._switch.write_text(fault or "")
+        self._switch.write_text(f"{fault} {drive.name}" if fault and drive else fault or "")
 
     def hold_syncs(self) -> None:
         self._switch.write_text("unsynced")

@@ -43,6 +43,14 @@ Json describe(const protocol::DiskReport& disk) {
   if (disk.state == protocol::DiskState::kNone) {
     return nullptr;
   }
+  Json drives = Json::array();
+  for (const protocol::DriveReport& drive : *disk.drives) {
+    drives.push_back({{"folder", drive.folder},
+                      {"state", name_of(drive.state)},
+                      {"size_bytes", drive.size_bytes},
+                      {"saved_bytes", drive.saved_bytes},
+                      {"errors", drive.errors}});
+  }
   return {{"state", name_of(disk.state)},
           {"size_bytes", disk.size_bytes},
           {"saved_bytes", disk.saved_bytes},
@@ -54,7 +62,8 @@ Json describe(const protocol::DiskReport& disk) {
           {"written_bytes", disk.written_bytes},
           {"skipped_bytes", disk.skipped_bytes},
           {"evictions", disk.evictions},
-          {"errors", disk.errors}};
+          {"errors", disk.errors},
+          {"drives", std::move(drives)}};
 }
 
 Json describe(const protocol::OwnerStatus& owner, std::string_view state) {

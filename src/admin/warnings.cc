@@ -92,8 +92,14 @@ void check_owners_disks(const FleetStatus& status, Warnings& found) {
         std::pair(kUnusable, "cannot be used (their logs say why)")}) {
     std::vector<std::string> names;
     for (const protocol::OwnerStatus& owner : status.owners) {
-      if (is_present(owner) && owner.report.disk->state == state) {
+      const protocol::DiskReport& disk = *owner.report.disk;
+      if (is_present(owner) && disk.drives->empty() && disk.state == state) {
         names.push_back(owner.member.identity.name);
+      }
+      for (const protocol::DriveReport& drive : *disk.drives) {
+        if (is_present(owner) && drive.state == state) {
+          names.push_back(fmt::format("{} at {:?}", owner.member.identity.name, drive.folder));
+        }
       }
     }
     if (!names.empty()) {

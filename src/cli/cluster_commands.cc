@@ -83,6 +83,8 @@ int up(Flags& flags, const Arguments& arguments) {
   flags.add("--zones", options.zones, "how many zones the nodes take in turn; 0 for none");
   flags.add("--pool", pools, "each owner's pool, or sizes to take in turn (256MiB)");
   flags.add_size("--disk", options.disk_bytes, "each owner's disk, inside --dir; 0 for none");
+  flags.add("--drives", options.drives, "how many drives of that size each owner has", 1,
+            protocol::kMostDrives);
   flags.add("--replicas", settings.replicas, "copies of each value", 1, protocol::kMaxReplicas);
   flags.add("--detach", detach, "return once puts succeed, and leave the cluster running");
   flags.add("--shards", settings.shards, "how many shards", 1);
@@ -103,6 +105,10 @@ int up(Flags& flags, const Arguments& arguments) {
   }
   if (auto parsed = parse_pools(pools, options.pools); !parsed) {
     return exit_status(parsed);
+  }
+  if (options.drives > 1 && options.disk_bytes == 0) {
+    return service::complain(
+        {ErrorCode::kInvalidArgument, "--drives needs --disk, the size of each"});
   }
   options.tls = !no_tls;
   options.keepers = !no_keepers;

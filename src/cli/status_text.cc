@@ -62,6 +62,11 @@ std::string disk_text(const DiskReport& disk) {
     return fmt::format("{} of {}", share(disk.saved_bytes, disk.size_bytes),
                        format_size(disk.size_bytes));
   }
+  const auto working = std::ranges::count(*disk.drives, protocol::DiskState::kWorking,
+                                          &protocol::DriveReport::state);
+  if (working > 0) {
+    return fmt::format("{} of {} drives work", working, disk.drives->size());
+  }
   return disk.state == protocol::DiskState::kNone ? "" : std::string(name_of(disk.state));
 }
 

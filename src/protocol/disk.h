@@ -3,11 +3,15 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/format.h"
 
 namespace poolkv::protocol {
+
+inline constexpr size_t kMostDrives = 32;  // Of one owner.
 
 enum class DiskState : uint8_t {
   kNone,
@@ -26,6 +30,15 @@ constexpr std::string_view name_of(DiskState state) {
   return number < kDiskStates.size() ? kDiskStates[number] : "unknown";
 }
 
+struct DriveReport {
+  std::string folder;
+  DiskState state = DiskState::kNone;
+  uint64_t size_bytes = 0;
+  uint64_t saved_bytes = 0;
+  uint64_t errors = 0;
+};
+
+// Of all its drives together.
 struct DiskReport {
   DiskState state = DiskState::kNone;
   uint64_t size_bytes = 0;
@@ -39,9 +52,10 @@ struct DiskReport {
   uint64_t skipped_bytes = 0;  // Saved here, and not written for lack of budget, speed or room.
   uint64_t evictions = 0;
   uint64_t errors = 0;
-  // It is not the one that the owner's last run had, whose copies are still awaited.
+  // It lacks a drive that the owner's last run had, whose copies are still awaited.
   HintSince<Format::k12, bool> is_stand_in;
   HintSince<Format::k12, uint64_t> shared_bytes;  // Of `saved_bytes`, those that the pool has too.
+  HintSince<Format::k13, std::vector<DriveReport>> drives;  // Only if there are several.
 
   bool lacks_kept_disk() const { return state == DiskState::kUnusable || *is_stand_in; }
 };

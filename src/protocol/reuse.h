@@ -107,6 +107,9 @@ struct Fill {
   // It can exchange values with hardly any other owner: see owner/core/peers/reachability.h.
   HintSince<Format::k13, bool> is_cut_off;
   HintSince<Format::k13, bool> declines_tables;  // This shard should not make it a mirror.
+  // One of its drives does not read, so any of its copies may be out of reach. It fetches them
+  // again by itself, since only it knows which they are.
+  HintSince<Format::k13, bool> is_mending;
 
   bool writes_pins() const { return *durability != Durability::kNone; }
 };

@@ -38,6 +38,16 @@ Result<bool> parse_switch(std::string_view text) {
   return text == "true";
 }
 
+// Only an odd one is looked for, since a disk may hang.
+Result<> check_folder(const std::string& text) {
+  const bool is_odd = text.starts_with('~') || text.find(',') != std::string::npos;
+  if (std::error_code unknown; is_odd && !std::filesystem::exists(text, unknown)) {
+    return usage_error("give one folder, in full, with no ',' or '~'; or make '" + text +
+                       "' first, if that is its name");
+  }
+  return {};
+}
+
 CLI::Option* declare(CLI::App& app, const Flags::Flag& flag) {
   if (flag.type.empty()) {
     return app.add_flag(flag.name)->description(flag.help);
@@ -133,17 +143,26 @@ Flags::Flag& Flags::add(std::string name, std::string& value, std::string help) 
 }
 
 Flags::Flag& Flags::add_folder(std::string name, std::string& path, std::string help) {
-  const Setter set = [&path](const std::string& text) -> Result<> {
-    // Only an odd one is looked for, since a disk may hang.
-    const bool is_odd = text.starts_with('~') || text.find(',') != std::string::npos;
-    if (std::error_code unknown; is_odd && !std::filesystem::exists(text, unknown)) {
-      return usage_error("give one folder, in full, with no ',' or '~'; or make '" + text +
-                         "' first, if that is its name");
-    }
+  const Setter set = [&path](const std::string& text) {
     path = text;
-    return {};
+    return check_folder(text);
   };
   return flags_.emplace_back(Flag{std::move(name), std::move(help), "FOLDER", path, set});
+}
+
+Flags::Flag& Flags::add_folders(std::string name, std::vector<std::string>& paths,
+                                std::string help) {
+  const Setter set = [&paths](const std::string& text) {
+    paths.push_back(text);
+    return check_folder(text);
+  };
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), "FOLDER", "", set, true});
+}
+
+Flags::Flag& Flags::add_sizes(std::string name, std::vector<uint64_t>& sizes, std::string help) {
+  return add_bytes(
+      {.name = std::move(name), .help = std::move(help), .type = "SIZE", .is_list = true},
+      UINT64_MAX, [&sizes](uint64_t size) { sizes.push_back(size); });
 }
 
 Flags::Flag& Flags::add_choice(std::string name, std::string& value,

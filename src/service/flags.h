@@ -56,6 +56,10 @@ class Flags {
   // One that the program makes if it is missing, so that a slip would go unnoticed.
   Flag& add_folder(std::string name, std::string& path, std::string help);
 
+  // Given several times, or as a list in a file.
+  Flag& add_folders(std::string name, std::vector<std::string>& paths, std::string help);
+  Flag& add_sizes(std::string name, std::vector<uint64_t>& sizes, std::string help);
+
   Flag& add_choice(std::string name, std::string& value, std::vector<std::string> choices,
                    std::string help);
 

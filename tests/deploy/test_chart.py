@@ -54,6 +54,7 @@ def add_credentials(api, namespace, folder, *roles):
         ("owners.socketFolder=/run", "such as /run/poolkv"),
         ("owners.disk.size=1TB", "owners.disk.size is 1TB"),
         ("owners.disk.size=1Ti,owners.disk.folder=/mnt", "such as /mnt/ssd/poolkv"),
+        ("owners.disk.size=1Ti,owners.disk.folder={/a/poolkv,/b}", "such as /mnt/ssd/poolkv"),
         ("owners.tolerations[0].operator=Exists", "name the key of each taint"),
         (
             "owners.tolerations[0].key=ToBeDeletedByClusterAutoscaler",
@@ -110,6 +111,16 @@ def test_an_owner_gets_a_folder_of_its_node_as_its_disk_and_memory_for_its_recor
     assert pod["volumes"][0]["hostPath"]["path"] == "/mnt/poolkv"
     assert pod["initContainers"][1]["command"] == ["chown", "poolkv", "/var/cache/poolkv"]
     assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1 + 1) * 1024}Mi"}
+
+
+def test_an_owner_gets_a_folder_on_each_drive(api) -> None:
+    values = "--set=owners.disk.size=512Gi,owners.disk.folder={/a/poolkv,/b/poolkv}"
+    pod = render(api, values)["DaemonSet"]["spec"]["template"]["spec"]
+    (owner,) = pod["containers"]
+    assert {"--disk=/var/cache/poolkv", "--disk=/var/cache/poolkv-1"} <= {*owner["command"]}
+    assert {"name": "disk-1", "mountPath": "/var/cache/poolkv-1"} in owner["volumeMounts"]
+    assert [each["hostPath"]["path"] for each in pod["volumes"][:2]] == ["/a/poolkv", "/b/poolkv"]
+    assert pod["initContainers"][2]["command"] == ["chown", "poolkv", "/var/cache/poolkv-1"]
 
 
 def test_nodes_with_the_label_get_a_cache_only_owner_and_nothing_else(api) -> None:

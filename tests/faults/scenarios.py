@@ -12,6 +12,7 @@ from faults.inject import disk_faults as disk
 from faults.inject import kept_pools, procedures, slips, upgrades, wrecks
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
+from faults.inject import drive_faults as drive
 from faults.inject import owner_disk_faults as tier
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
@@ -613,6 +614,7 @@ KEPT = Shape(owners=4, pool="48MiB", keepers=True)
 KEPT_CREWS = (Crew(threads=2), Crew("hasty", threads=1), Crew(threads=1, released=True))
 TENANT_CREWS = (Crew("tenant", threads=2), Crew("clearer", threads=1, pause=1.5))
 DISKS = Shape(owners=4, pool="32MiB", disk="192MiB")
+DRIVES = replace(DISKS, disk="96MiB", drives=3)
 FULL_DISKS = replace(DISKS, disk="48MiB", keepers=True)
 SHELVERS = (Crew("shelver", threads=2, pause=0.05), Crew("roomy-hasty", threads=1, pause=0.01))
 HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
@@ -670,6 +672,7 @@ SCENARIOS = {
     "clear-storm": Scenario(kept_storm, KEPT, (*TENANT_CREWS, Crew(threads=1)), has_tenants=True),
     "disk-restarts": Scenario(on_stocked_disks(*tier.RESTARTS), DISKS, SHELVERS),
     "ailing-disks": Scenario(on_stocked_disks(*tier.AILMENTS, *tier.DAMAGES), DISKS, SHELVERS),
+    "ailing-drives": Scenario(on_stocked_disks(*drive.FAULTS), DRIVES, SHELVERS),
     "blackout": Scenario(on_stocked_disks(tier.cut_fleets_power), DISKS, SHELVERS),
     "disk-storm": Scenario(disk_storm, DISKS, SHELVERS),
     "full-disk-storm": Scenario(disk_storm, FULL_DISKS, SHELVERS + TENANT_CREWS, has_tenants=True),

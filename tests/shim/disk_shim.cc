@@ -17,10 +17,12 @@ using namespace std::chrono_literals;
 constexpr auto kSlowCall = 100ms;
 constexpr size_t kFlippedEvery = 4096;
 
-std::string current_fault() {
+// A second word confines it to the drives whose folders have that name.
+std::string current_fault(const std::filesystem::path& file = {}) {
   std::string fault;
-  std::ifstream(std::getenv("POOLKV_DISK_FAULT")) >> fault;
-  return fault;
+  std::string drive;
+  std::ifstream(std::getenv("POOLKV_DISK_FAULT")) >> fault >> drive;
+  return drive.empty() || drive == file.parent_path().filename() ? fault : "";
 }
 
 // Returns once the fault has done its waiting. There is none for other files.
@@ -31,8 +33,8 @@ std::string suffer(int file, bool is_sync = false) {
   if (path.filename() != "poolkv.index" && path.filename() != "poolkv.values") {
     return "";
   }
-  std::string fault = current_fault();
-  for (; fault == "hung" || (is_sync && fault == "unsynced"); fault = current_fault()) {
+  std::string fault = current_fault(path);
+  for (; fault == "hung" || (is_sync && fault == "unsynced"); fault = current_fault(path)) {
     std::this_thread::sleep_for(20ms);
   }
   if (fault == "slow") {

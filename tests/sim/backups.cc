@@ -173,7 +173,7 @@ void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
     std::ranges::for_each(owners, &Process::start);
   }
   for (OwnerProcess* owner : owners) {
-    if (owner->drive() != nullptr && world_.chance(0.8)) {
+    if (owner->disk() != nullptr && world_.chance(0.8)) {
       owner->lose_power();
       owner->lose_witness_record();
       owner->start();

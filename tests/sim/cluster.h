@@ -25,8 +25,9 @@ struct Cluster {
   size_t zones = 0;
   bool keeps_pools = false;  // Otherwise every run of an owner begins empty.
   bool has_disks = false;    // Most owners do, and the first one always.
-  bool has_tenant = false;   // Then half of the keys are in a named namespace, and workers clear.
-  uint64_t last_id = 0;      // Of links, workers and transfers.
+  bool has_several_drives = false;
+  bool has_tenant = false;  // Then half of the keys are in a named namespace, and workers clear.
+  uint64_t last_id = 0;     // Of links, workers and transfers.
   Lineages lineages;
   protocol::NamespaceId tenants_id{1};  // It changes if the name is removed and comes back.
 

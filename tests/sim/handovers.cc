@@ -47,8 +47,8 @@ void Simulation::cut_the_power_amid_moves(Format format) {
   world_.log("the power fails amid moves");
   for (OwnerProcess& owner : owners_) {
     owner.lose_power();
-    if (owner.drive() != nullptr) {
-      owner.drive()->faults = {};
+    if (owner.disk() != nullptr) {
+      owner.disk()->set_faults({});
     }
   }
   require_durable(floors);
@@ -78,7 +78,7 @@ std::map<WriteId, Simulation::Durable> Simulation::durable_values() {
     };
     const auto keeps_it = [&](Incarnation holder) {
       const OwnerProcess* owner = running_as(holder);
-      return owner != nullptr && owner->uses_its_disk() && owner->drive()->keeps(record.value.id);
+      return owner != nullptr && owner->uses_its_disk() && owner->disk()->keeps(record.value.id);
     };
     const size_t disks = std::ranges::count_if(protocol::named(record.holders), keeps_it);
     if (disks > 0 && std::ranges::none_of(owners_, is_harmed)) {
@@ -102,9 +102,9 @@ void Simulation::begin_moves(bool are_writes_held) {
       world_.after(world_.chance(0.7) ? 0ms : world_.between(0ms, 100ms), [this, &owner] {
         operator_.order(protocol::Action::kDrainOwner, owner.name());
       });
-    } else if (are_writes_held && owner.drive() != nullptr && world_.chance(0.6)) {
+    } else if (are_writes_held && owner.disk() != nullptr && world_.chance(0.6)) {
       world_.log("the disk of " + owner.name() + " holds its writes");
-      owner.drive()->faults = {.holds_writes = true};
+      owner.disk()->set_faults({.holds_writes = true});
     }
   }
   network_.set_roughness(world_.chance(0.5) ? 0.02 : 0, 0);  // A link that breaks ends its epochs.
@@ -128,7 +128,7 @@ void Simulation::require_durable(const std::map<WriteId, Durable>& floors) {
   oracle_.for_each_record([&](const protocol::Record& record) {
     const auto floor = floors.find(record.value.id);
     const auto keeps_it = [&](const OwnerProcess& owner) {
-      return owner.drive() != nullptr && owner.drive()->keeps(record.value.id);
+      return owner.disk() != nullptr && owner.disk()->keeps(record.value.id);
     };
     if (floor != floors.end() &&
         std::cmp_less(std::ranges::count_if(owners_, keeps_it), floor->second.disks)) {
@@ -139,7 +139,7 @@ void Simulation::require_durable(const std::map<WriteId, Durable>& floors) {
 
 std::string Simulation::who_has_missed_its_release() {
   for (OwnerProcess& owner : owners_) {
-    for (const owner::DiskCopy& copy : owner.core().copies().disk().by_row()) {
+    for (const owner::DiskCopy& copy : owner.core().copies().disk().by_slot()) {
       const Digest& key = copy.row.value.key;
       const master::ShardState& state = oracle_.state_of(shard_of(key, settings_.shards));
       if (copy.stage == owner::DiskStage::kFormer &&

@@ -81,10 +81,10 @@ void Simulation::restart_owners_in_turn() {
   oracle_.for_each_record([&](const protocol::Record& record) { values.insert(record.value.id); });
   std::set<std::pair<WriteId, Incarnation>> lost_rows;
   for (OwnerProcess& owner : owners_) {
-    for (const owner::DiskCopy& copy : owner.core().copies().disk().by_row()) {
+    for (const owner::DiskCopy& copy : owner.core().copies().disk().by_slot()) {
       // A drive that has lost the write of a row hides that until the index is next read.
       if (copy.is_saved() && oracle_.was_harmed_on_disk(owner.name(), copy.row.value) &&
-          !owner.drive()->keeps(copy.row.value.id)) {
+          !owner.disk()->keeps(copy.row.value.id)) {
         lost_rows.emplace(copy.row.value.id, owner.incarnation());
       }
     }

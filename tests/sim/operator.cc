@@ -114,7 +114,10 @@ bool Operator::has_outlasted_half_of_a_group(const owner::DiskLabel& label) cons
 
 void Operator::let_owners_reclaim_disks() {
   const auto has_cause = [this](const OwnerProcess* owner) {
-    return owner->awaits_order() && has_outlasted_half_of_a_group(owner->drive()->image().label);
+    return owner->awaits_order() &&
+           std::ranges::any_of(owner->disk()->drives(), [this](const OwnerDrive& drive) {
+             return has_outlasted_half_of_a_group(drive.image().label);
+           });
   };
   world_.require(
       !expects_no_call_ || std::ranges::none_of(cluster_.owners, &OwnerProcess::awaits_order),

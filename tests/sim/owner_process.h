@@ -3,7 +3,7 @@
 #include "owner/core/owner.h"
 #include "sim/cluster.h"
 #include "sim/keeper.h"
-#include "sim/owner_drive.h"
+#include "sim/owner_disk.h"
 
 namespace poolkv::sim {
 
@@ -67,9 +67,10 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   // It ends by itself when its core says so, unless it would have to drain.
   void announce_restart();
 
-  void add_drive(uint64_t bytes) { drive_ = std::make_unique<OwnerDrive>(cluster_, *this, bytes); }
-  OwnerDrive* drive() const { return drive_.get(); }  // Null if it has none.
+  void add_drive(uint64_t bytes);
+  OwnerDisk* disk() const { return disk_.get(); }  // Null if it has none.
   bool uses_its_disk() const;
+  bool uses_every_drive() const { return disk_->in_use().size() == disk_->drives().size(); }
   bool awaits_order() const {
     return incarnation() != Incarnation{} && *core_->report(clock()).awaits_order;
   }
@@ -155,7 +156,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   Oracle::Member member_;
   Keeper keeper_{world_, identity_.pool_bytes, cluster_.settings.shards};
   std::shared_ptr<MemoryPool> pool_;
-  std::unique_ptr<OwnerDrive> drive_;
+  std::unique_ptr<OwnerDisk> disk_;
   std::optional<owner::Owner> core_;
   owner::WitnessRecord witness_record_;
   Ticker witness_writes_{100ms};

@@ -102,8 +102,8 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
   OwnerProcess* successor = nullptr;
   switch (story) {
     case Partner::kClosed:
-      for (const bool rots = world_.chance(0.5); rots && partner.drive()->keeps(record.value.id);) {
-        partner.drive()->flip_a_bit();
+      for (const bool rots = world_.chance(0.5); rots && partner.disk()->keeps(record.value.id);) {
+        partner.disk()->any_drive().flip_a_bit();
       }
       shut_down(partner);
       cut_from_masters(leaver);
@@ -113,7 +113,7 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
       for (const OwnerProcess& owner : owners_) {
         network_.cut_both_ways(leaver, owner);  // Or the value would be repaired.
       }
-      partner.drive()->replace({});
+      partner.disk()->replace({});
       partner.start();
       await([&] { return leaver.core().fleet().is_fenced(second) ? "" : "a fence is unheard"; });
       cut_from_masters(leaver);
@@ -142,7 +142,7 @@ OwnerProcess* Simulation::play(Partner story, OwnerProcess& leaver,
     case Partner::kLostUnheard:
       shut_down(partner);
       cut_from_masters(leaver);
-      partner.drive()->replace({});
+      partner.disk()->replace({});
       break;
     case Partner::kReleased:
       cut_from_masters(leaver);
@@ -189,7 +189,7 @@ void Simulation::cut_from_masters(const OwnerProcess& owner) {
 
 void Simulation::start_without_disk(OwnerProcess& owner) {
   owner.kill_with_pool();
-  owner.drive()->faults = {.is_unusable = true};
+  owner.disk()->set_faults({.is_unusable = true});
   owner.start();
   await([this] { return what_is_unhealed(); });
   world_.run_for(3 * protocol::kRenewalInterval);  // So that all have heard of it.

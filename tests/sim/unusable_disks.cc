@@ -24,7 +24,7 @@ bool depends_on_disk_of(const Cluster& cluster, OwnerProcess& owner,
     if (holder->incarnation() != Incarnation{} &&
         protocol::names(record.holders, holder->incarnation())) {
       machines.insert(holder->machine());
-      has_disk = has_disk || holder->drive() != nullptr;
+      has_disk = has_disk || holder->disk() != nullptr;
     }
   }
   const auto holders = protocol::named(record.holders);
@@ -75,7 +75,7 @@ bool needs_its_disk_mended(const Cluster& cluster, OwnerProcess& owner) {
 std::set<std::string> owners_that_lack_disks(const Cluster& cluster) {
   std::set<std::string> names;
   for (const OwnerProcess* owner : cluster.owners) {
-    if (owner->drive() != nullptr && !owner->uses_its_disk()) {
+    if (owner->disk() != nullptr && !owner->uses_every_drive()) {
       names.insert(owner->name());
     }
   }
@@ -84,8 +84,9 @@ std::set<std::string> owners_that_lack_disks(const Cluster& cluster) {
 
 void mend_disk(Cluster& cluster, OwnerProcess& owner) {
   cluster.world.log("mending the disk of " + owner.name());
-  const owner::DiskLabel& label = owner.drive()->image().label;
-  const bool is_foreign = label.id != 0 && label.fleet != cluster.oracle.fleet();
+  const bool is_foreign = std::ranges::any_of(owner.disk()->drives(), [&](const OwnerDrive& drive) {
+    return drive.image().label.id != 0 && drive.image().label.fleet != cluster.oracle.fleet();
+  });
   is_foreign || *disk_report_of(owner).is_stand_in ? owner.kill_with_pool() : owner.kill();
   owner.start();
 }

@@ -70,11 +70,11 @@ owners:
   # that refuses puts and evicts values. Turn it on for an upgrade that is their remedy, or if you
   # may not make a ValidatingAdmissionPolicy. See journal/bugs/129-unready-owners-go-together.md.
   replaceUnready: false
-  # A local SSD behind each pool: see docs/operating/disk.md. Off without a size.
+  # Local SSDs behind each pool: see docs/operating/disk.md. Off without a size.
   disk:
-    size: ""                   # Such as 512Gi.
-    folder: /var/cache/poolkv  # On the node.
-    writeLimit: 256Mi          # Each second, on average. 0 for none.
+    size: ""                   # Of each drive, such as 512Gi.
+    folder: /var/cache/poolkv  # On the node. Or a list, with a folder on each drive.
+    writeLimit: 256Mi          # For each drive, each second, on average. 0 for none.
   # For nodes that only route. Their owners hold no saved copies, and need only a small pool.
   cacheOnly:
     nodeLabel: ""  # The key of the label that those nodes have, such as example.com/router.

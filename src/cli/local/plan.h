@@ -11,7 +11,8 @@ struct LaunchOptions {
   unsigned owners = 4;
   unsigned zones = 0;                          // Masters and owners take them in turn.
   std::vector<uint64_t> pools = {256 * kMiB};  // The owners take these sizes in turn.
-  uint64_t disk_bytes = 0;                     // Of each owner's disk. Zero for none.
+  uint64_t disk_bytes = 0;                     // Of each drive. Zero for no disks.
+  unsigned drives = 1;                         // Of each owner's disk.
   protocol::Settings settings;
   bool tls = true;
   bool keepers = true;

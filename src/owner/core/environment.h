@@ -49,6 +49,7 @@ class Host {
   // For that too: the values of a kept pool are given up.
   virtual void on_pool_dropped(std::string_view /*reason*/) {}
   virtual void on_disk_dropped(std::string_view /*reason*/) {}  // Or those of a disk.
+  virtual void on_drive_news(std::string_view /*news*/) {}      // Of one drive among several.
 
   // For that too: why the root does not let this run join yet.
   virtual void on_refused(std::string_view /*reason*/) {}
@@ -76,7 +77,9 @@ struct Environment {
   Time former_hits_end;                  // When the predecessor's index gives no more.
   Time former_transfers_end;             // When no receiver believes its bytes any more.
 
-  Drive* drive = nullptr;  // Null without a disk.
+  std::vector<Drive*> drives;  // Those of its disk, by DriveId.
+
+  bool has_disk() const { return !drives.empty(); }
 };
 
 }  // namespace poolkv::owner

@@ -287,7 +287,9 @@ Result<> KeptPool::deposit_pool() {
   return put_parcel(deposit_, kPoolParcel, encode(note), {&file_->file()});
 }
 
-Environment KeptPool::environment(Host& host, transfer::Transport& transport, Drive* drive) {
+Environment KeptPool::environment(Host& host, transfer::Transport& transport,
+                                  std::span<const std::unique_ptr<FileDrive>> drives) {
+  const auto pointers = drives | std::views::transform(&std::unique_ptr<FileDrive>::get);
   return {.host = host,
           .shared_index = *pool_,
           .transport = transport,
@@ -295,7 +297,7 @@ Environment KeptPool::environment(Host& host, transfer::Transport& transport, Dr
           .former_workers = former_workers_->ids(),
           .former_hits_end = former_hits_end_,
           .former_transfers_end = former_transfers_end_,
-          .drive = drive};
+          .drives = {pointers.begin(), pointers.end()}};
 }
 
 void KeptPool::slide(Extent from, Extent to) {

@@ -23,7 +23,8 @@ class KeptPool {
   pool::Pool& pool() const { return *pool_; }
   TableFile::LastWords& last_words() const { return file_->last_words(); }
   // Once.
-  Environment environment(Host& host, transfer::Transport& transport, Drive* drive);
+  Environment environment(Host& host, transfer::Transport& transport,
+                          std::span<const std::unique_ptr<FileDrive>> drives);
   void slide(Extent from, Extent to);
 
   // Before the worker gets any file.

@@ -12,11 +12,33 @@ void add_waits(const std::string& name, const std::string& help, const pool::Wai
 }
 
 // All zeros without a disk, so that one dashboard suits every fleet.
+void add_drives(std::span<const protocol::DriveReport> drives, service::Metrics& out) {
+  for (const protocol::DriveReport& drive : drives) {
+    for (const std::string_view state : std::span(protocol::kDiskStates).subspan(1)) {
+      out.gauge("owner_drive_state", "1 for the state that one of several drives is in.",
+                state == name_of(drive.state) ? 1 : 0,
+                {{"drive", drive.folder}, {"state", std::string(state)}});
+    }
+  }
+  for (const protocol::DriveReport& drive : drives) {
+    out.gauge("owner_drive_bytes", "Its size.", drive.size_bytes, {{"drive", drive.folder}});
+  }
+  for (const protocol::DriveReport& drive : drives) {
+    out.gauge("owner_drive_saved_bytes", "The room that saved copies take up on it.",
+              drive.saved_bytes, {{"drive", drive.folder}});
+  }
+  for (const protocol::DriveReport& drive : drives) {
+    out.counter("owner_drive_errors_total", "Its errors, and wrong bytes from it.", drive.errors,
+                {{"drive", drive.folder}});
+  }
+}
+
 void add_disk(const protocol::DiskReport& disk, service::Metrics& out) {
   for (const std::string_view state : protocol::kDiskStates) {
     out.gauge("owner_disk_state", "1 for the state that the disk is in.",
               state == name_of(disk.state) ? 1 : 0, {{"state", std::string(state)}});
   }
+  add_drives(*disk.drives, out);
   out.gauge("owner_disk_bytes", "The size of the disk.", disk.size_bytes);
   out.gauge("owner_disk_saved_bytes", "The room that saved copies take up there.",
             disk.saved_bytes);

@@ -1,5 +1,6 @@
 #include "owner/daemon/options.h"
 
+#include <fmt/format.h>
 #include <grp.h>
 #include <unistd.h>
 
@@ -12,7 +13,7 @@ namespace poolkv::owner {
 namespace {
 
 constexpr unsigned kMaxTransferThreads = 64;
-constexpr uint64_t kSmallestDisk = kMiB;
+constexpr uint64_t kSmallestDrive = kMiB;
 constexpr const char* kBootIdFile = "/proc/sys/kernel/random/boot_id";
 
 std::string host_name() {
@@ -37,11 +38,13 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
   flags.add("--cache-only", options.cache_only,
             "hold no saved copies, as on a host that only routes");
-  flags.add_folder("--disk", options.disk,
-                   "a folder on a local SSD, to keep saved copies in as well");
-  flags.add_size("--disk-size", options.disk_bytes, "how much room to take there");
+  flags.add_folders(
+      "--disk", options.disk,
+      "a folder on a local SSD, to keep saved copies in as well; give it once for each drive");
+  flags.add_sizes("--disk-size", options.disk_bytes,
+                  "how much room to take in each; or one size for each, in order");
   flags.add_size("--disk-write-limit", options.disk_write_limit,
-                 "how much to write there each second, on average; 0 for no limit");
+                 "how much to write to each drive each second, on average; 0 for no limit");
   flags.add_folder(
       "--state-dir", options.state_dir,
       "where to remember the masters' progress, if not $STATE_DIRECTORY or else beside --socket, "
@@ -126,25 +129,48 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
                                  .is_machine_named = options.is_machine_named};
 }
 
-Result<std::optional<DriveOptions>> drive_options(const Options& options) {
+Result<std::vector<DriveOptions>> drive_options(const Options& options) {
   const auto refusal = [](std::string text) {
     return Error{ErrorCode::kInvalidArgument, std::move(text)};
   };
-  if (options.disk.empty() && options.disk_bytes == 0) {
-    return std::optional<DriveOptions>();
+  const std::vector<uint64_t>& sizes = options.disk_bytes;
+  if (options.disk.empty() || options.disk == std::vector<std::string>{""}) {
+    if (std::ranges::count(sizes, 0) != std::ssize(sizes)) {
+      return refusal("--disk-size needs --disk, the folder");
+    }
+    return std::vector<DriveOptions>();
   }
-  if (options.disk.empty()) {
-    return refusal("--disk-size needs --disk, the folder");
+  if (sizes.empty() || std::ranges::min(sizes) < kSmallestDrive ||
+      std::ranges::max(sizes) > kLargestDrive) {
+    return refusal("--disk needs a --disk-size of at least " +
+                   service::format_size(kSmallestDrive) + ", and below " +
+                   service::format_size(kLargestDrive + kDiskPageBytes));
   }
-  if (options.disk_bytes < kSmallestDisk || options.disk_bytes > kLargestDisk) {
-    return refusal("--disk needs a --disk-size of at least " + service::format_size(kSmallestDisk) +
-                   ", and below " + service::format_size(kLargestDisk + kDiskPageBytes));
+  if (sizes.size() > 1 && sizes.size() != options.disk.size()) {
+    return refusal(
+        fmt::format("--disk-size has {} sizes, and --disk has {} folders; give one size for all, "
+                    "or one for each",
+                    sizes.size(), options.disk.size()));
+  }
+  if (options.disk.size() > kMostDrives) {
+    return refusal(fmt::format("--disk takes at most {} folders", kMostDrives));
   }
   if (options.cache_only) {
     return refusal("--cache-only holds no saved copies, so a --disk would stay empty");
   }
-  return std::optional(
-      DriveOptions{options.disk, options.daemon.name, options.disk_bytes, options.fresh});
+  std::vector<DriveOptions> drives;
+  for (const DriveId id : drive_ids(options.disk.size())) {
+    const std::string& folder = options.disk[raw(id)];
+    if (folder.empty()) {
+      return refusal("--disk has an empty name among its folders");
+    }
+    if (std::ranges::count(options.disk, folder) > 1) {
+      return refusal("--disk has " + folder + " twice; list each folder once");
+    }
+    drives.push_back(
+        {folder, options.daemon.name, sizes[raw(id) % sizes.size()], id, options.fresh});
+  }
+  return drives;
 }
 
 std::string keeper_socket(const Options& options) {

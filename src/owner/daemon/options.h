@@ -24,8 +24,8 @@ struct Options {
   // Keeps blocks for an hour instead of a minute, which took the agents' hits from 58% to 95%. Off,
   // since it wears out a drive, and leaves values on it. Turn it on where hosts have a local SSD.
   // See journal/disk-tier.md.
-  std::string disk;
-  uint64_t disk_bytes = 0;
+  std::vector<std::string> disk;     // A folder on each drive.
+  std::vector<uint64_t> disk_bytes;  // One for all, or one for each.
   // What a drive of 7.68 TB endures, if it is rated for three writes a day.
   uint64_t disk_write_limit = 256 * kMiB;
   std::string state_dir;
@@ -64,7 +64,7 @@ void add_flags(service::Flags& flags, Options& options);
 
 // What follows from the options, or why they make no sense.
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening);
-Result<std::optional<DriveOptions>> drive_options(const Options& options);
+Result<std::vector<DriveOptions>> drive_options(const Options& options);
 std::string keeper_socket(const Options& options);
 Result<GatewayOptions> gateway_options(const Options& options);
 

@@ -97,7 +97,9 @@ std::vector<fs::path> folders_for_trace(const Options& options,
 }
 
 bool shares_volume_with_disk(const Options& options, const fs::path& path) {
-  return !options.disk.empty() && device_of(options.disk) == device_of(path);
+  return std::ranges::any_of(options.disk, [&](const std::string& folder) {
+    return !folder.empty() && device_of(folder) == device_of(path);
+  });
 }
 
 // Release 0.2 ignores that file. But any run makes a socket, and its stop changes the folder.

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include "base/sabotage.h"
+#include "base/scramble.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
@@ -130,6 +131,15 @@ Result<Fd> open_private(const Fd& folder, const std::string& name) {
 
 const char* name_of(DiskFile file) {
   return file == DiskFile::kIndex ? "poolkv.index" : "poolkv.values";
+}
+
+Result<FolderId> DiskFiles::identify(const std::filesystem::path& folder) {
+  const Result<Fd> opened = open_folder(folder);
+  struct stat status {};
+  if (!opened || fstat(opened->get(), &status) != 0) {
+    return opened ? errno_error("cannot examine the folder") : opened.error();
+  }
+  return FolderId{scramble(status.st_dev) ^ status.st_ino};
 }
 
 Result<bool> DiskFiles::open(const std::filesystem::path& folder) {

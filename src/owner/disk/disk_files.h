@@ -13,10 +13,15 @@ enum class DiskFile : uint8_t { kIndex, kValues };
 
 const char* name_of(DiskFile file);
 
+// The same for every path that leads to a folder.
+enum class FolderId : uint64_t {};
+
 // The system calls on an owner's two files. Any of them may hang, so only the disk's process makes
 // them. After `open`, any thread may, but only one resizes and syncs.
 class DiskFiles {
  public:
+  // Makes the folder if it is missing.
+  static Result<FolderId> identify(const std::filesystem::path& folder);
   // Makes what is missing, for this user alone, and locks it. False while another process has it.
   Result<bool> open(const std::filesystem::path& folder);
 

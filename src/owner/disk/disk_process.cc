@@ -18,7 +18,17 @@ namespace poolkv::owner {
 
 // Both ends are one program, so it needs no format.
 struct DiskChannel::Call {
-  enum class Kind : uint8_t { kOpen, kBypassCache, kReserve, kResize, kSize, kRead, kWrite, kSync };
+  enum class Kind : uint8_t {
+    kIdentify,
+    kOpen,
+    kBypassCache,
+    kReserve,
+    kResize,
+    kSize,
+    kRead,
+    kWrite,
+    kSync
+  };
 
   Kind kind{};
   DiskFile file{};
@@ -73,12 +83,15 @@ CallReply reply_of(const Result<>& result) {
 
 template <class Number>
 CallReply reply_of(const Result<Number>& result) {
-  return result ? CallReply{*result} : CallReply{.error = result.error().message};
+  return result ? CallReply{static_cast<uint64_t>(*result)}
+                : CallReply{.error = result.error().message};
 }
 
 CallReply carry_out(const DiskChannel::Call& call, const std::filesystem::path& folder,
                     DiskFiles& files, MutableByteSpan buffer) {
   switch (call.kind) {
+    case CallKind::kIdentify:
+      return reply_of(DiskFiles::identify(folder));
     case CallKind::kOpen:
       return reply_of(files.open(folder));
     case CallKind::kBypassCache:
@@ -166,6 +179,11 @@ void run_if_disk_process(int argc, char** argv) {
   // This thread never waits for the disk, so it sees the owner's end, however that comes.
   TEMP_FAILURE_RETRY(poll(&hang_up, 1, -1));
   _exit(0);
+}
+
+Result<FolderId> DiskChannel::identify() {
+  const Result<uint64_t> reply = ask({CallKind::kIdentify});
+  return reply ? Result<FolderId>(FolderId{*reply}) : reply.error();
 }
 
 Result<bool> DiskChannel::open() {

@@ -33,6 +33,7 @@ class DiskChannel {
 
   MutableByteSpan buffer() const { return buffer_; }  // The child shares it.
 
+  Result<FolderId> identify();
   Result<bool> open();  // For all channels.
   Result<> bypass_page_cache(DiskFile file);
   Result<> reserve(DiskFile file, uint64_t bytes);

@@ -14,6 +14,7 @@ struct DriveOptions {
   std::filesystem::path folder;
   std::string owner;
   uint64_t bytes = 0;
+  DriveId id{};
   bool is_fresh = false;  // Whatever this owner has left there is to be erased.
   std::optional<protocol::FleetId> outlived_fleet;  // So is a disk of this fleet.
 };
@@ -24,10 +25,12 @@ class DriveHost {
   virtual ~DriveHost() = default;
 
   virtual MutableByteSpan pool_bytes(Extent extent) = 0;
-  virtual void on_disk_opened(std::optional<DiskContents> contents) = 0;
+  // Before it waits for its lock. The name of another drive that has the same folder, if any has.
+  virtual std::optional<std::string> claim_folder(FolderId folder, const std::string& name) = 0;
+  virtual void on_disk_opened(DriveId drive, std::optional<DiskContents> contents) = 0;
   // In its place, if to run with these options would lose values. The files are as they were.
   virtual void on_disk_refused(const Error& error) = 0;
-  virtual void on_disk_done(std::span<const DiskCompletion> completions) = 0;
+  virtual void on_disk_done(DriveId drive, std::span<const DiskCompletion> completions) = 0;
 };
 
 // A drive in a folder. Its threads hash and copy, and wait for the disk's process. That is never
@@ -46,6 +49,7 @@ class FileDrive final : public Drive {
   // not touched. Not for a thread that an event would wait for.
   void stop();
 
+  std::string name() const override { return options_.folder.string(); }
   uint32_t pages() const override { return options_.bytes / kDiskPageBytes; }
   bool is_fresh() const override { return options_.is_fresh; }
   void open() override;
@@ -72,6 +76,7 @@ class FileDrive final : public Drive {
   void keep_index(DiskChannel& disk);
   std::optional<IndexWork> next_index_work();
   void announce(Result<DiskContents> contents);
+  Result<> claim_folder(DiskChannel& disk);
   Result<> lock_files(DiskChannel& disk);
   Result<> reserve_room(DiskChannel& disk);
   Result<DiskContents> open_files(DiskChannel& disk);
@@ -92,6 +97,7 @@ class FileDrive final : public Drive {
   PieceQueue reads_;  // Apart from the writes, so that no read waits behind one.
   PieceQueue writes_;
   bool has_sized_values_ = false;
+  bool is_listed_twice_ = false;
 
   std::mutex mutex_;
   absl::flat_hash_map<DiskOpId, std::shared_ptr<ValueIo>> under_way_;

@@ -32,7 +32,10 @@ def test_no_program_takes_a_flag_for_a_value(command, words, tmp_path):
 @pytest.mark.parametrize(
     ("setting", "words"),
     [
-        ("disk = ['a', 'b']", "takes one value"),
+        ("state_dir = ['a', 'b']", "takes one value"),
+        ("disk = ['a', 'a']\ndisk_size = '1GiB'", "has a twice"),
+        ("disk = ['a', '']\ndisk_size = '1GiB'", "an empty name"),
+        ("disk = ['a', 'b', 'c']\ndisk_size = ['1GiB', '2GiB']", "has 2 sizes"),
         ("disk = false", "is no switch"),
         ("disk_write_limit = 256", "has no unit"),
         ("fresh = true", "at every start"),

@@ -37,6 +37,7 @@ class Shape:
     released: bool = False  # The daemons begin as those of the last release.
     keepers: bool = False  # Without them, each end of an owner is that of its pool.
     disk: str = ""  # The size of each owner's, if they have any.
+    drives: int = 1  # Of that size, in each disk.
 
 
 class Master(Daemon):
@@ -256,8 +257,9 @@ class Cluster:
         owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket
         if self.shape.disk:
-            owner.disk = OwnerDisk(self._scratch / host)
-            flags = ["--disk", str(owner.disk.data), "--disk-size", self.shape.disk]
+            owner.disk = OwnerDisk(self._scratch / host, self.shape.drives)
+            flags = [word for drive in owner.disk.drives for word in ("--disk", str(drive))]
+            flags += ["--disk-size", self.shape.disk]
             owner.argv = owner.disk.shim.command([*owner.argv, *flags])
         keeping = [self.programs / "poolkv-keeper", "--socket", f"{socket}.keeper"]
         owner.keeper = Process(f"{host}-keeper", keeping, self._record)

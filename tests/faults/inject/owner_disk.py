@@ -17,8 +17,11 @@ FLIPS = 200  # Enough to hit values that are in use, on a disk that is mostly fr
 
 
 class OwnerDisk(Disk):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, drives: int) -> None:
         super().__init__(folder)
+        self.drives = (
+            [self.data / f"drive{n}" for n in range(drives)] if drives > 1 else [self.data]
+        )
         self.shim = DiskShim(folder.with_suffix(".fault"))
         self._aside = folder / "aside"
 

@@ -20,7 +20,7 @@ class InheritedRows : public testing::Test {
     state_.settings.shards = 1;
     state_.settings.replicas = 1;
     state_.identity.pool_bytes = kMiB;
-    disk_.restore({row(kUnreserved, protocol::kDefaultNamespace), row(kProtected, kCalm)});
+    disk_.restore({}, {row(kUnreserved, protocol::kDefaultNamespace), row(kProtected, kCalm)});
     reclaim(kProtected);
   }
 
@@ -31,17 +31,20 @@ class InheritedRows : public testing::Test {
             .runs = {{raw(id), 1}}};
   }
 
+  DiskCopy& copy_of(DiskRowId id) { return *disk_.find({Incarnation{1}, raw(id)}); }
+
   void reclaim(DiskRowId id) {
-    disk_.claim(disk_.at(id));
-    disk_.save(disk_.at(id));
+    disk_.claim(copy_of(id));
+    disk_.save(copy_of(id));
   }
 
   void plan(bool is_known) { disk_.follow({is_known, kMiB, {{kCalm, kMiB, kDiskPageBytes}}}); }
 
   LocalState state_{.now = Time{1s}};
   MemoryDrive drive_{kMiB};
-  DiskCopies disk_{
-      state_, &drive_, {std::identity(), [](WriteId) { return false; }, [](WriteId) {}}};
+  DiskCopies disk_{state_,
+                   std::array<Drive*, 1>{&drive_},
+                   {std::identity(), [](WriteId) { return false; }, [](WriteId) {}}};
 };
 
 TEST_F(InheritedRows, NoneGoesBeforeTheFirstPlanOfQuotas) {
@@ -57,14 +60,14 @@ TEST_F(InheritedRows, OneThatIsBeingReclaimedKeepsItsTurn) {
   EXPECT_TRUE(disk_.awaits_victim());
   reclaim(kUnreserved);
   EXPECT_FALSE(disk_.awaits_victim());
-  EXPECT_EQ(disk_.next_victim(), &disk_.at(kUnreserved));
+  EXPECT_EQ(disk_.next_victim(), &copy_of(kUnreserved));
 }
 
 TEST_F(InheritedRows, OneThatNobodyReclaimsDoesNotStopAllWrites) {
   plan(/*is_known=*/true);
   state_.now += kVictimKeepsTurn;
   EXPECT_FALSE(disk_.awaits_victim());
-  EXPECT_EQ(disk_.next_victim(), &disk_.at(kProtected));
+  EXPECT_EQ(disk_.next_victim(), &copy_of(kProtected));
 }
 
 // Every other page has a pin.
@@ -90,13 +93,14 @@ class ScatteredPages : public testing::Test {
   DiskCopy* add(uint64_t size) {
     const protocol::Value value{.id = {Incarnation{2}, ++last_},
                                 .size = static_cast<uint32_t>(size)};
-    return disk_.add({.value = value}, {}, {});
+    return disk_.add({}, {.value = value}, {}, {});
   }
 
   LocalState state_{.now = Time{1s}, .format = Format::k13};
   MemoryDrive drive_{kMiB};
-  DiskCopies disk_{
-      state_, &drive_, {std::identity(), [](WriteId) { return false; }, [](WriteId) {}}};
+  DiskCopies disk_{state_,
+                   std::array<Drive*, 1>{&drive_},
+                   {std::identity(), [](WriteId) { return false; }, [](WriteId) {}}};
   uint64_t last_ = 0;
 };
 
@@ -104,7 +108,7 @@ TEST_F(ScatteredPages, GetNoRowThatTheReleaseBeforeCouldNotReadUntilFormat13) {
   state_.format = Format::k12;
   ASSERT_EQ(add(256 * kKiB + 1)->pages(), 65);
   disk_.end(WriteId{Incarnation{2}, last_});
-  disk_.restore(pins());
+  disk_.restore({}, pins());
   EXPECT_TRUE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes));
   EXPECT_FALSE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes + 1));
   EXPECT_EQ(add(256 * kKiB + 1), nullptr);
@@ -114,7 +118,7 @@ TEST_F(ScatteredPages, GetNoRowThatTheReleaseBeforeCouldNotReadUntilFormat13) {
 }
 
 TEST_F(ScatteredPages, AreAllUsedBeforeTheRowsAre) {
-  disk_.restore(pins());
+  disk_.restore({}, pins());
   for (int round = 0; round < 100; ++round) {
     DiskCopy* copy = add(kMiB / 2);
     ASSERT_NE(copy, nullptr);
@@ -124,7 +128,7 @@ TEST_F(ScatteredPages, AreAllUsedBeforeTheRowsAre) {
 }
 
 TEST_F(ScatteredPages, AreFreeAgainIfEmptyValuesHaveTakenTheRowsForTails) {
-  disk_.restore(pins());
+  disk_.restore({}, pins());
   for (uint32_t rows = disk_.pages() / 2; rows > 1; --rows) {
     ASSERT_NE(add(0), nullptr);
   }
@@ -136,13 +140,13 @@ TEST_F(ScatteredPages, AreFreeAgainIfEmptyValuesHaveTakenTheRowsForTails) {
 TEST_F(ScatteredPages, KeepTheTailsOfAnEarlierRunFromNewValues) {
   DiskRow large = pin(0, 0, 0);
   large.tails = {DiskRowId{1}, DiskRowId{3}};
-  disk_.restore({large});
+  disk_.restore({}, {large});
   EXPECT_EQ(add(1)->row.id, DiskRowId{2});
   EXPECT_EQ(add(1)->row.id, DiskRowId{4});
 }
 
 TEST_F(ScatteredPages, KeepTheOlderRowOfAPinThatTheReleaseBeforeWasMoving) {
-  disk_.restore({pin(1, 7, 10), pin(0, 7, 20)});
+  disk_.restore({}, {pin(1, 7, 10), pin(0, 7, 20)});
   EXPECT_EQ(disk_.find({Incarnation{1}, 7})->row.id, DiskRowId{0});
   EXPECT_EQ(disk_.pages_in_use(), 1);
   EXPECT_EQ(disk_.free_pages(), disk_.pages() - 1);

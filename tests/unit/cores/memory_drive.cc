@@ -6,7 +6,7 @@ using owner::DiskOpId;
 using owner::DiskResult;
 using owner::DiskRow;
 
-bool MemoryDrive::work_for(owner::Owner& core, Time now) {
+bool MemoryDrive::work_for(owner::Owner& core, owner::DriveId id, Time now) {
   const auto is_held = [&](const Operation& one) {
     return (holds_writes_ && one.is_write) || (holds_syncs_ && one.is_sync);
   };
@@ -15,14 +15,14 @@ bool MemoryDrive::work_for(owner::Owner& core, Time now) {
   }
   if (std::exchange(is_opening_, false)) {
     const owner::DiskContents contents{label_, {rows_.rbegin(), rows_.rend()}, syncs_};
-    core.on_disk_opened(is_unusable_ ? std::nullopt : std::optional(contents), now);
+    core.on_disk_opened(id, is_unusable_ ? std::nullopt : std::optional(contents), now);
   }
   std::vector<Operation> due;
   std::ranges::partition_copy(std::exchange(under_way_, {}), std::back_inserter(under_way_),
                               std::back_inserter(due), is_held);
   for (const Operation& operation : due) {
     const bool fails = fails_ || (is_full_ && operation.is_write);
-    core.on_disk_done({operation.id, fails ? DiskResult::kFailed : operation.run(), {}, syncs_},
+    core.on_disk_done(id, {operation.id, fails ? DiskResult::kFailed : operation.run(), {}, syncs_},
                       now);
   }
   return true;

@@ -12,7 +12,7 @@ class MemoryDrive : public owner::Drive {
   explicit MemoryDrive(uint64_t bytes) : values_by_page_(bytes / owner::kDiskPageBytes) {}
 
   // Ends the operations that it has been given. False if there were none, or it hangs.
-  bool work_for(owner::Owner& core, Time now);
+  bool work_for(owner::Owner& core, owner::DriveId id, Time now);
   // Its owner has ended, and with it all that was under way.
   void detach();
 
@@ -31,6 +31,7 @@ class MemoryDrive : public owner::Drive {
   const owner::DiskRow* row_of(const Digest& key) const;
   size_t operations_on_pool() const;
 
+  std::string name() const override { return "memory"; }
   uint32_t pages() const override { return values_by_page_.size(); }
   bool is_fresh() const override { return is_fresh_; }
   void open() override { is_opening_ = true; }

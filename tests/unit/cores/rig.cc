@@ -55,8 +55,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
         core({std::to_string(host), std::to_string(host), "address", kPoolBytes},
              secret_of(host + 100 * rig.ended_.size()), owner::FleetSelector({"m0"}),
              {*this, *this, *this, table_in(rig.tables_.at(host)), remnants.workers,
-              remnants.hits_end, remnants.transfers_end,
-              rig.drives_.empty() ? nullptr : &rig.drive(host)},
+              remnants.hits_end, remnants.transfers_end, rig.list_drives(host)},
              host) {
     core.set_pool_kept(!rig.tables_[host].empty());
   }
@@ -324,7 +323,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig(size_t owners, Duration age, bool has_keepers, uint64_t disk_bytes)
+Rig::Rig(size_t owners, Duration age, bool has_keepers, uint64_t disk_bytes, size_t drives)
     : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
@@ -336,7 +335,7 @@ Rig::Rig(size_t owners, Duration age, bool has_keepers, uint64_t disk_bytes)
   nodes_.resize(owners);
   const uint64_t table_bytes = owner::CopyTable::bytes_for(pool::slot_limit(kPoolBytes));
   tables_.assign(owners, Bytes(has_keepers ? table_bytes : 0));
-  drives_.assign(disk_bytes > 0 ? owners : 0, MemoryDrive(disk_bytes));
+  drives_.assign(disk_bytes > 0 ? owners : 0, std::deque(drives, MemoryDrive(disk_bytes)));
   for (size_t host = 0; host < owners; ++host) {
     start(host);
   }
@@ -387,7 +386,7 @@ void Rig::end(size_t host) {
 void Rig::restart(size_t host, const Remnants& remnants) {
   end(host);
   if (!drives_.empty()) {
-    drive(host).detach();
+    std::ranges::for_each(drives(host), &MemoryDrive::detach);
   }
   ended_.push_back(std::move(nodes_[host]));
   start(host, remnants);
@@ -498,10 +497,20 @@ void Rig::settle() {
   } while (run_drives() || !under_way_.empty());
 }
 
+std::vector<owner::Drive*> Rig::list_drives(size_t host) {
+  std::vector<owner::Drive*> listed;
+  for (size_t place = 0; !drives_.empty() && place < drives(host).size(); ++place) {
+    listed.push_back(&drive(host, place));
+  }
+  return listed;
+}
+
 bool Rig::run_drives() {
   bool has_worked = false;
   for (size_t host = 0; host < drives_.size(); ++host) {
-    has_worked |= drive(host).work_for(owner(host), now_);
+    for (const owner::DriveId id : owner::drive_ids(drives(host).size())) {
+      has_worked |= drive(host, raw(id)).work_for(owner(host), id, now_);
+    }
   }
   return has_worked;
 }

@@ -32,7 +32,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
 
   // It returns once it has served a first value. Its shards have been led for `age` at the start.
   explicit Rig(size_t owners = kOwners, Duration age = 2s, bool has_keepers = false,
-               uint64_t disk_bytes = 0);
+               uint64_t disk_bytes = 0, size_t drives = 1);
   ~Rig() override;
 
   Time now() const { return now_; }
@@ -45,7 +45,9 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   owner::Owner& owner(size_t host);  // Its first run's link to the master is LinkId{host + 1}.
   LinkId link_of(size_t host) const;
   transfer::Transport& transport(size_t host);
-  MemoryDrive& drive(size_t host) { return drives_.at(host); }
+  MemoryDrive& drive(size_t host, size_t place = 0) { return drives_.at(host).at(place); }
+  // Their number and their order may change just before a restart.
+  std::deque<MemoryDrive>& drives(size_t host) { return drives_.at(host); }
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
   std::set<SlotId>& leases(size_t host);   // What they say that the workers hold.
 
@@ -105,6 +107,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
 
   void start(size_t host, const Remnants& remnants = {});
   void settle();
+  std::vector<owner::Drive*> list_drives(size_t host);
   bool run_drives();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
@@ -178,8 +181,8 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;
   LogIndex last_index_{1};
-  std::vector<Bytes> tables_;        // Empty ones without keepers.
-  std::vector<MemoryDrive> drives_;  // None without disks.
+  std::vector<Bytes> tables_;                    // Empty ones without keepers.
+  std::vector<std::deque<MemoryDrive>> drives_;  // By host. None without disks.
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Node>> ended_;  // What is under way may still name them.
 };

@@ -163,7 +163,8 @@ TEST_P(HardStopsAmongGaps, PinsOfManySizesLeaveRoomForALargeOne) {
   std::vector<uint64_t> gaps;
   while (disk.free_pages() > 12) {
     const uint32_t pages = gaps.size() % 3 == 0 ? kPages.at(random.below(kPages.size())) : 1;
-    put_more(1, /*pin=*/true, std::min(pages, disk.free_pages() - 12) * owner::kDiskPageBytes);
+    put_more(1, /*pin=*/true,
+             std::min<uint64_t>(pages, disk.free_pages() - 12) * owner::kDiskPageBytes);
     put_more(1, /*pin=*/false, 2 * owner::kDiskPageBytes);
     gaps.push_back(last_);
   }
@@ -370,7 +371,7 @@ TEST_F(HardStopsAmongThree, NothingIsDrainedFromADiskThatIsOnlySlow) {
   int turns = 0;
   for (; turns < 100 && !goes(0, 1500ms); ++turns) {
     drive.set_hanging(false);
-    drive.work_for(rig_.owner(0), rig_.now());
+    drive.work_for(rig_.owner(0), {}, rig_.now());
     drive.set_hanging(true);
   }
   EXPECT_GT(turns, 10);

@@ -94,16 +94,16 @@ MutableByteSpan ScratchDrive::pool_bytes(Extent extent) {
 
 void ScratchDrive::on_disk_refused(const Error& error) {
   refusal_ = error.message;
-  on_disk_opened(std::nullopt);
+  on_disk_opened({}, std::nullopt);
 }
 
-void ScratchDrive::on_disk_opened(std::optional<DiskContents> contents) {
+void ScratchDrive::on_disk_opened(DriveId /*drive*/, std::optional<DiskContents> contents) {
   const std::lock_guard lock(mutex_);
   opened_.emplace(std::move(contents));
   changed_.notify_all();
 }
 
-void ScratchDrive::on_disk_done(std::span<const DiskCompletion> completions) {
+void ScratchDrive::on_disk_done(DriveId /*drive*/, std::span<const DiskCompletion> completions) {
   const std::lock_guard lock(mutex_);
   for (const DiskCompletion& completion : completions) {
     EXPECT_TRUE(ended_.emplace(completion.id, completion).second);

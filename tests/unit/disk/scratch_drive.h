@@ -40,9 +40,13 @@ class ScratchDrive : public testing::Test, protected DriveHost {
   std::string refusal_;
 
  private:
-  void on_disk_opened(std::optional<DiskContents> contents) override;
+  std::optional<std::string> claim_folder(FolderId /*folder*/,
+                                          const std::string& /*name*/) override {
+    return std::nullopt;
+  }
+  void on_disk_opened(DriveId drive, std::optional<DiskContents> contents) override;
   void on_disk_refused(const Error& error) override;
-  void on_disk_done(std::span<const DiskCompletion> completions) override;
+  void on_disk_done(DriveId drive, std::span<const DiskCompletion> completions) override;
 
   Bytes pool_;
   std::mutex mutex_;

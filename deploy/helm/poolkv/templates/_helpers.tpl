@@ -36,13 +36,24 @@ app.kubernetes.io/component: {{ last . }}
 {{ add . (div . 16) 1024 }}
 {{- end }}
 
+{{/* The node's folder on each drive, as a JSON list. It is empty without a disk. */}}
+{{- define "poolkv.drives" -}}
+{{- $disk := .Values.owners.disk | default dict -}}
+{{- if not $disk.size }}[]
+{{- else if kindIs "slice" $disk.folder }}{{ toJson $disk.folder }}
+{{- else }}{{ toJson (list (toString $disk.folder)) }}
+{{- end -}}
+{{- end }}
+
 {{- define "poolkv.ownerLimitMiB" -}}
 {{- $pool := include "poolkv.poolMiB" . -}}
 {{- $limit := int64 (include "poolkv.usualLimitMiB" $pool) -}}
 {{- /* For the records of the copies on a disk, if those have 256 KiB or more. */ -}}
 {{- $disk := 0 -}}
 {{- with (.Values.owners.disk).size -}}
-{{- $disk = div (include "poolkv.mebibytes" (list "owners.disk.size" .)) 512 -}}
+{{- $drives := len (include "poolkv.drives" $ | fromJsonArray) -}}
+{{- $disk = div (mul $drives (include "poolkv.mebibytes" (list "owners.disk.size" .))) 512 -}}
+{{- $disk = add $disk (mul (sub $drives 1) 16) -}}
 {{- end -}}
 {{- $limit = add $limit $disk -}}
 {{- with .Values.owners.memoryLimit -}}

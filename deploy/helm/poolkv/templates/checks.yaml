@@ -8,8 +8,10 @@
 {{- if not (regexMatch "^/.*poolkv[^/]*$" .Values.owners.socketFolder) }}
 {{- fail "the owner takes owners.socketFolder over, so give an absolute path whose last part has \"poolkv\" in it, such as /run/poolkv" }}
 {{- end }}
-{{- if and (.Values.owners.disk).size (not (regexMatch "^/.*poolkv[^/]*$" (toString .Values.owners.disk.folder))) }}
+{{- range include "poolkv.drives" . | fromJsonArray }}
+{{- if not (regexMatch "^/.*poolkv[^/]*$" .) }}
 {{- fail "the owner takes owners.disk.folder over, so give an absolute path whose last part has \"poolkv\" in it, such as /mnt/ssd/poolkv" }}
+{{- end }}
 {{- end }}
 {{/* Karpenter evicts no pod that tolerates its taint. Under either taint a keeper would be made anew, and its owner would then not drain. */}}
 {{- range $toleration := .Values.owners.tolerations }}

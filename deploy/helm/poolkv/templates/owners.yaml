@@ -4,6 +4,14 @@
 {{- $pool := include "poolkv.poolMiB" . }}
 {{- $memory := printf "%sMi" (include "poolkv.ownerLimitMiB" .) }}
 {{- $hasDisk := and ($owners.disk).size (not .isCacheOnly) }}
+{{- $context := . }}
+{{- /* Each drive's volume, and its folder in the pod, end in its suffix. */}}
+{{- $drives := list }}
+{{- range $place, $folder := include "poolkv.drives" . | fromJsonArray }}
+{{- if $hasDisk }}
+{{- $drives = append $drives (dict "folder" $folder "suffix" (ternary "" (printf "-%d" $place) (eq $place 0))) }}
+{{- end }}
+{{- end }}
 {{- if .isCacheOnly }}
 {{- $selector = include "poolkv.selector" (list . "cache-only-owner") }}
 {{- $pool = include "poolkv.mebibytes" (list "owners.cacheOnly.pool" $owners.cacheOnly.pool) }}
@@ -37,8 +45,8 @@ spec:
       dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: {{ add 5 $owners.drainSeconds $owners.lastCopySeconds }}
       initContainers: {{- include "poolkv.takeFolder" (list . "socket" "/run/poolkv") | nindent 8 }}
-        {{- if $hasDisk }}
-        {{- include "poolkv.takeFolder" (list . "disk" "/var/cache/poolkv") | nindent 8 }}
+        {{- range $drives }}
+        {{- include "poolkv.takeFolder" (list $context (print "disk" .suffix) (print "/var/cache/poolkv" .suffix)) | nindent 8 }}
         {{- end }}
         {{- include "poolkv.takeFolder" (list . "state" "/var/lib/poolkv-owner") | nindent 8 }}
       containers:
@@ -60,7 +68,9 @@ spec:
             - --data-cipher=tls
             {{- end }}
             {{- if $hasDisk }}
-            - --disk=/var/cache/poolkv
+            {{- range $drives }}
+            - --disk=/var/cache/poolkv{{ .suffix }}
+            {{- end }}
             - --disk-size={{ include "poolkv.mebibytes" (list "owners.disk.size" $owners.disk.size) }}MiB
             - --disk-write-limit={{ with $owners.disk.writeLimit }}{{ include "poolkv.mebibytes" (list "owners.disk.writeLimit" .) }}MiB{{ else }}0{{ end }}
             {{- end }}
@@ -95,13 +105,13 @@ spec:
             - {name: socket, mountPath: /run/poolkv}
             - {name: state, mountPath: /var/lib/poolkv-owner}
             - {name: credentials, mountPath: /etc/poolkv/owner, readOnly: true}
-            {{- if $hasDisk }}
-            - {name: disk, mountPath: /var/cache/poolkv}
+            {{- range $drives }}
+            - {name: disk{{ .suffix }}, mountPath: /var/cache/poolkv{{ .suffix }}}
             {{- end }}
       volumes:
-        {{- if $hasDisk }}
-        - name: disk
-          hostPath: {path: {{ quote $owners.disk.folder }}, type: DirectoryOrCreate}
+        {{- range $drives }}
+        - name: disk{{ .suffix }}
+          hostPath: {path: {{ quote .folder }}, type: DirectoryOrCreate}
         {{- end }}
         - name: socket
           hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}

@@ -56,11 +56,13 @@ bool LastCopyCount::is_last_copy(const protocol::Record& record) const {
     if (other == nullptr || own(holders[place]) || other->state != protocol::OwnerState::kLive) {
       continue;
     }
-    const protocol::DiskHealth disk = *leases_.fill_of(holders[place]).disk;
+    const protocol::Fill fill = leases_.fill_of(holders[place]);
+    const protocol::DiskHealth disk = *fill.disk;
+    const bool is_mending = *fill.is_mending && enforced(Safeguard::kDoubtMendingOwners);
     const bool is_durable_enough =
         !is_former || (disk != protocol::DiskHealth::kNone &&
                        handover->places[place] == Handover::Place::kSettled);
-    if (disk != protocol::DiskHealth::kStranding && is_durable_enough) {
+    if (disk != protocol::DiskHealth::kStranding && !is_mending && is_durable_enough) {
       return false;
     }
   }

@@ -46,23 +46,29 @@ void Shortfall::step(Time now) {
 
 bool Shortfall::find_stranded() {
   stranded_.clear();
+  uncounted_.clear();
   bool has_heard_all = true;
   for (const auto& [owner, copies] : state_.copies()) {
     has_heard_all = has_heard_all && leases_.has_epoch(owner);
     const protocol::Fill fill = leases_.fill_of(owner);
     const bool has_bad_disk =
         *fill.disk == protocol::DiskHealth::kStranding && enforced(Safeguard::kCountOnlyReadable);
-    if ((has_bad_disk || *fill.is_cut_off) && !state_.roster().is_away(owner)) {
-      stranded_.push_back(owner);
+    const bool is_stranded = has_bad_disk || *fill.is_cut_off;
+    if ((is_stranded || *fill.is_mending) && !state_.roster().is_away(owner)) {
+      uncounted_.push_back(owner);
+      if (is_stranded) {
+        stranded_.push_back(owner);
+      }
     }
   }
   std::ranges::sort(stranded_);
+  std::ranges::sort(uncounted_);
   return has_heard_all;
 }
 
 uint64_t Shortfall::unusable_copies() const {
   uint64_t count = state_.missing_copies() + state_.doubled_values();
-  for (const Incarnation owner : stranded_) {
+  for (const Incarnation owner : uncounted_) {
     count += state_.copies().contains(owner) ? state_.copies().at(owner) : 0;
   }
   return count;
@@ -91,7 +97,7 @@ bool Shortfall::may_lack_zones() const {
 }
 
 void Shortfall::count(const protocol::Holders& holders) {
-  const size_t usable = state_.roster().usable_copies(holders, stranded_);
+  const size_t usable = state_.roster().usable_copies(holders, uncounted_);
   this_lap_.degraded += usable < protocol::named(holders).size() ? 1 : 0;
   if (usable == 0) {
     this_lap_.readable_under.reset();
@@ -118,7 +124,7 @@ uint64_t Shortfall::values() const {
   for (const auto& [owner, copies] : state_.copies()) {
     if (owner == protocol::kVacancy) {  // A record may have several.
       least = std::max(least, (copies + protocol::kMaxReplicas - 1) / protocol::kMaxReplicas);
-    } else if (state_.roster().is_away(owner) || std::ranges::binary_search(stranded_, owner)) {
+    } else if (state_.roster().is_away(owner) || std::ranges::binary_search(uncounted_, owner)) {
       least = std::max(least, copies);
     }
   }

@@ -56,6 +56,7 @@ class Shortfall {
   Time began_;
   ZoneSpread zones_;
   std::vector<Incarnation> stranded_;
+  std::vector<Incarnation> uncounted_;  // With those that are mending, and need no repairs.
   std::optional<LogIndex> whole_under_;
   bool is_lap_owed_ = true;  // Copies may have come to share a zone since this one began.
   size_t next_page_ = 0;

@@ -24,7 +24,7 @@ void Copies::on_cleared(GroupId shard, const protocol::Cleared& cleared) {
     generations.begin(begun);
     disk_.on_cleared(shard, begun);
     unsearched_[shard] = in_shard(shard).size();
-    unsearched_disk_rows_ = disk_rows_at_clear_ = disk_.by_row().size();
+    unsearched_disk_rows_ = disk_rows_at_clear_ = disk_.by_slot().size();
     if (begun.begins_half_round()) {
       end_cleared_on_disk(SIZE_MAX);
       make_room_from_cleared(UINT64_MAX);
@@ -63,7 +63,7 @@ bool Copies::is_cleared(const DiskCopy& copy) const {
 void Copies::end_cleared_on_disk(size_t most_rows) {
   for (; unsearched_disk_rows_ > 0 && most_rows > 0; --unsearched_disk_rows_, --most_rows) {
     next_disk_row_ = (next_disk_row_ > 0 ? next_disk_row_ : disk_rows_at_clear_) - 1;
-    DiskCopy& copy = disk_.at(static_cast<DiskRowId>(next_disk_row_));
+    DiskCopy& copy = disk_.at(static_cast<DiskSlot>(next_disk_row_));
     if ((copy.is_saved() || copy.stage == DiskStage::kWriting ||
          copy.stage == DiskStage::kPrepared || copy.stage == DiskStage::kFormer) &&
         is_cleared(copy)) {

@@ -7,7 +7,7 @@ namespace poolkv::owner {
 DiskCatchUp::DiskCatchUp(Context& context, Copies& copies, const DiskOperations& operations,
                          WriteBehind& write_behind)
     : context_(context), copies_(copies), operations_(operations), write_behind_(write_behind) {
-  if (context.drive == nullptr) {
+  if (!context.has_disk()) {
     context.table.set_disk_has_kept_up(false);  // An heir may have it again.
   }
 }
@@ -23,7 +23,7 @@ void DiskCatchUp::poll(bool is_reclaiming) {
   }
   if (operations_.takes_work() && !std::exchange(has_worked_, true)) {
     is_new_ = (has_kept_pool_ || missed_until_ != made_up_for_) &&
-              copies_.disk().by_row().empty() && enforced(Safeguard::kFillNewDisk);
+              copies_.disk().by_slot().empty() && enforced(Safeguard::kFillNewDisk);
   }
   const bool misses_more =
       write_behind_.take_wish_for_lap() || is_out_of_order() || (is_new_ && slots_left_ == 0);

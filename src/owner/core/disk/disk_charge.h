@@ -25,6 +25,9 @@ class DiskCharge {
   uint64_t unwritten_pages(Kind kind) const { return unwritten_[raw(kind)]; }
   uint64_t pinned_pages() const { return rows_.pinned_pages() + unwritten_pages(Kind::kPinned); }
   uint64_t total() const;
+  // What the drives in service are sure to take. A value lies on one, so each but the last may be
+  // left with a gap that is just too small for the largest.
+  uint64_t capacity() const { return capacity_with(largest_); }
   uint64_t uncharged_pages() const;
   uint64_t headroom() const { return rows_.pages() / kDiskPerHeadroom; }
 
@@ -50,11 +53,15 @@ class DiskCharge {
     Kind kind{};
   };
 
+  uint64_t capacity_with(uint32_t largest_pages) const;
+
   const DiskCopies& rows_;
   SlotTable<Share> shares_;
   std::array<uint64_t, raw(Kind::kEvicting) + 1> unwritten_{};
   std::optional<uint64_t> limit_;
+  uint64_t capacity_at_limit_ = 0;  // When that was set.
   uint64_t demand_ = 0;
+  uint32_t largest_ = 0;  // No copy that is unwritten, or that waits, has more pages.
 };
 
 }  // namespace poolkv::owner

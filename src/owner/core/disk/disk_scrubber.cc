@@ -17,6 +17,13 @@ void DiskScrubber::check(DiskCopy& copy, std::function<void()> done) {
 }
 
 void DiskScrubber::poll(uint64_t rate, bool do_loads_wait) {
+  if (operations_.take_wish_for_read()) {
+    const auto any =
+        std::ranges::find_if(disk_.by_slot(), std::bind_front(&DiskScrubber::is_own, this));
+    if (any != disk_.by_slot().end()) {
+      check(disk_.at(any->slot), [] {});
+    }
+  }
   if (is_checking_ || !operations_.takes_work()) {
     return;
   }
@@ -28,31 +35,31 @@ void DiskScrubber::poll(uint64_t rate, bool do_loads_wait) {
   if (rate == 0 || context_.now < resumes || !enforced(Safeguard::kScrubDisk)) {
     return;
   }
-  const size_t end = std::min(disk_.by_row().size(), next_row_ + kMostDiskRowsPerStep);
-  while (next_row_ < end && !is_checking_) {
-    if (DiskCopy& copy = disk_.at(static_cast<DiskRowId>(next_row_++)); copy.is_saved()) {
+  const size_t end = std::min(disk_.by_slot().size(), next_slot_ + kMostDiskRowsPerStep);
+  while (next_slot_ < end && !is_checking_) {
+    if (DiskCopy& copy = disk_.at(static_cast<DiskSlot>(next_slot_++)); is_own(copy)) {
       is_checking_ = true;
       check(copy, [this] { is_checking_ = false; });
       const uint64_t cost = std::max<uint64_t>(copy.row.value.size, kLeastDiskCheck);
       rest(std::chrono::microseconds(cost * 1'000'000 / rate));
     }
   }
-  if (next_row_ == disk_.by_row().size()) {
-    next_row_ = 0;
+  if (next_slot_ == disk_.by_slot().size()) {
+    next_slot_ = 0;
     rest(kRestBetweenDiskLaps);
   }
 }
 
 // Anywhere, since the neighbours of a bad sector tell little of the drive.
 void DiskScrubber::probe() {
-  const size_t rows = disk_.by_row().size();
+  const size_t rows = disk_.by_slot().size();
   if (rows == 0 || context_.now < next_probe_) {
     return;
   }
   next_probe_ = context_.now + kRestBetweenDiskProbes;
   const size_t first = context_.random.below(rows);
   for (size_t step = 0; step < std::min(rows, kMostDiskRowsPerStep) && !is_checking_; ++step) {
-    if (DiskCopy& copy = disk_.at(static_cast<DiskRowId>((first + step) % rows)); copy.is_saved()) {
+    if (DiskCopy& copy = disk_.at(static_cast<DiskSlot>((first + step) % rows)); is_own(copy)) {
       is_checking_ = true;
       check(copy, [this] { is_checking_ = false; });
     }

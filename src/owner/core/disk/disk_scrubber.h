@@ -1,18 +1,19 @@
 #pragma once
 
-#include "owner/core/disk/disk_operations.h"
+#include "owner/core/disk/drive_operations.h"
 #include "owner/core/integrity/lost_copy_reports.h"
 
 namespace poolkv::owner {
 
-// Reads the disk's copies in paced laps, so that one which has gone bad is repaired before its twin
-// does too. After an error it only probes, until some read succeeds.
+// Reads one drive's copies in paced laps, so that one which has gone bad is repaired before its
+// twin does too. After an error it only probes, until some read succeeds.
 class DiskScrubber {
  public:
-  DiskScrubber(Context& context, DiskCopies& disk, DiskOperations& operations,
+  DiskScrubber(Context& context, DiskCopies& disk, DriveId drive, DriveOperations& operations,
                LostCopyReports& lost_copy_reports)
       : context_(context),
         disk_(disk),
+        drive_(drive),
         operations_(operations),
         lost_copy_reports_(lost_copy_reports) {}
 
@@ -22,14 +23,16 @@ class DiskScrubber {
   void poll(uint64_t rate, bool do_loads_wait);
 
  private:
+  bool is_own(const DiskCopy& copy) const { return copy.drive == drive_ && copy.is_saved(); }
   void probe();
   void rest(Duration time);
 
   Context& context_;
   DiskCopies& disk_;
-  DiskOperations& operations_;
+  const DriveId drive_;
+  DriveOperations& operations_;
   LostCopyReports& lost_copy_reports_;
-  size_t next_row_ = 0;
+  size_t next_slot_ = 0;
   bool is_checking_ = false;
   Time resumes_;
   Time next_probe_;

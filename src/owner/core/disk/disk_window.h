@@ -2,15 +2,19 @@
 
 #include <algorithm>
 
+#include "owner/core/context.h"
 #include "owner/core/disk/tuning.h"
 
 namespace poolkv::owner {
 
-// Counts one kind of the drive's work against its depth.
+// Counts one kind of one drive's work against its depth.
 class DiskWindow {
  public:
-  DiskWindow(DiskDepth depth, uint64_t pool_bytes)
-      : limit_{depth.operations, std::min(depth.bytes, pool_bytes / kPoolPerDiskWindow)} {}
+  // The drives share the part of the pool that such work may hold.
+  DiskWindow(DiskDepth depth, const Context& context)
+      : limit_{depth.operations,
+               std::min(depth.bytes, context.identity.pool_bytes / kPoolPerDiskWindow /
+                                         std::max<size_t>(context.drives.size(), 1))} {}
 
   size_t operations() const { return used_.operations; }
   bool has_room() const {

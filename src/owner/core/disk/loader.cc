@@ -18,9 +18,12 @@ void Loader::load(WriteId value, Incarnation asker, Purpose purpose, Done done) 
   if (!copy) {
     copy = copies_.find_or_add(copies_.disk().find(value)->row.value);
   }
-  if (copy && !is_loading(*copy) && line_.join(asker, ++last_ticket_)) {
-    tickets_[copy->slot] = last_ticket_;
-    loads_[last_ticket_] = {copy, context_.now + kLongestWaitForLoad};
+  if (copy && !is_loading(*copy)) {
+    const DriveId drive = copies_.disk().find(value)->drive;
+    if (lanes_[raw(drive)].line.join(asker, ++last_ticket_)) {
+      tickets_[copy->slot] = last_ticket_;
+      loads_[last_ticket_] = {copy, drive, context_.now + kLongestWaitForLoad};
+    }
   }
   if (!copy || !is_loading(*copy)) {
     done();
@@ -32,10 +35,16 @@ void Loader::load(WriteId value, Incarnation asker, Purpose purpose, Done done) 
 }
 
 void Loader::poll() {
-  while (!line_.empty() && window_.has_room()) {
-    const uint64_t ticket = line_.take_next();
+  for (Lane& lane : lanes_) {
+    serve(lane);
+  }
+}
+
+void Loader::serve(Lane& lane) {
+  while (!lane.line.empty() && lane.window.has_room()) {
+    const uint64_t ticket = lane.line.take_next();
     const Load& load = loads_.at(ticket);
-    window_.enter(load.copy->value.size);
+    lane.window.enter(load.copy->value.size);
     if (context_.now >= load.deadline || !can_read(*load.copy)) {
       finish(ticket);
       continue;
@@ -52,7 +61,7 @@ void Loader::poll() {
 }
 
 bool Loader::is_stranded(const DiskCopy& copy) const {
-  return copy.is_alone && (copy.is_unreadable || operations_.is_unreadable());
+  return copy.is_alone && (copy.is_unreadable || operations_.of(copy.drive).is_unreadable());
 }
 
 bool Loader::can_read(const Copy& copy) {
@@ -61,23 +70,25 @@ bool Loader::can_read(const Copy& copy) {
     return false;
   }
   DiskCopy& source = *copies_.disk().find(value);
-  if (!enforced(Safeguard::kOutwaitSilentDisks) && !operations_.takes_loads()) {
+  if (!enforced(Safeguard::kOutwaitSilentDisks) && !operations_.of(source.drive).takes_loads()) {
     lost_copy_reports_.give_up(source);
   }
-  return operations_.takes_loads() && source.is_of(copy.value);
+  return operations_.of(source.drive).takes_loads() && source.is_of(copy.value);
 }
 
 void Loader::read(uint64_t ticket) {
   Copy& copy = *loads_.at(ticket).copy;
   copy.fetch_had_room = context_.now;
   copy.fetch_connecting = {};
-  operations_.read(*copies_.disk().find(copy.value.id), copy.extent,
-                   [this, ticket](DiskCopy& source, std::optional<DiskResult> result) {
-                     if (result) {
-                       on_read(loads_.at(ticket), source, *result);
-                     }
-                     finish(ticket);
-                   });
+  DiskCopy& on_disk = *copies_.disk().find(copy.value.id);
+  operations_.of(on_disk.drive)
+      .read(on_disk, copy.extent,
+            [this, ticket](DiskCopy& source, std::optional<DiskResult> result) {
+              if (result) {
+                on_read(loads_.at(ticket), source, *result);
+              }
+              finish(ticket);
+            });
 }
 
 void Loader::on_read(const Load& load, DiskCopy& source, DiskResult result) {
@@ -97,7 +108,7 @@ void Loader::finish(uint64_t ticket) {
   const auto entry = loads_.extract(ticket);
   const Load& load = entry.mapped();
   tickets_.erase(load.copy->slot);
-  window_.leave(load.copy->value.size);
+  lanes_[raw(load.drive)].window.leave(load.copy->value.size);
   for (const Done& done : load.waiters) {
     done();
   }

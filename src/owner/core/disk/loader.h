@@ -35,16 +35,24 @@ class Loader {
   void load(WriteId value, Incarnation asker, Purpose purpose, Done done);
 
   void poll();
-  bool has_line() const { return !line_.empty(); }
+  bool has_line(DriveId drive) const { return !lanes_[raw(drive)].line.empty(); }
 
  private:
   struct Load {
     Hold copy;
+    DriveId drive{};
     Time deadline;  // For its turn and its room.
     bool is_hit = false;
     std::vector<Done> waiters;
   };
 
+  // Each drive has its own, so that no load waits for another drive.
+  struct Lane {
+    FairLine<Incarnation> line;
+    DiskWindow window;
+  };
+
+  void serve(Lane& lane);
   bool can_read(const Copy& copy);
   void read(uint64_t ticket);
   void on_read(const Load& load, DiskCopy& source, DiskResult result);
@@ -59,8 +67,7 @@ class Loader {
   std::map<uint64_t, Load> loads_;  // By ticket.
   absl::flat_hash_map<SlotId, uint64_t> tickets_;
   uint64_t last_ticket_ = 0;
-  FairLine<Incarnation> line_;
-  DiskWindow window_{kLoadDepth, context_.identity.pool_bytes};
+  std::vector<Lane> lanes_{context_.drives.size(), Lane{{}, {kLoadDepth, context_}}};
 };
 
 }  // namespace poolkv::owner

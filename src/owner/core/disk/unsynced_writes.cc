@@ -23,7 +23,7 @@ void UnsyncedWrites::on_synced(DiskResult result) {
   }
 }
 
-std::optional<DiskRowId> UnsyncedWrites::take_doubted() {
+std::optional<DiskSlot> UnsyncedWrites::take_doubted() {
   if (due_.empty() || being_read_ == kRowsReadBackAtOnce) {
     return std::nullopt;
   }
@@ -31,7 +31,7 @@ std::optional<DiskRowId> UnsyncedWrites::take_doubted() {
   return due_.extract(due_.begin()).value();
 }
 
-void UnsyncedWrites::on_read_back(DiskRowId row, bool is_settled) {
+void UnsyncedWrites::on_read_back(DiskSlot row, bool is_settled) {
   --being_read_;
   if (!is_settled) {
     doubted_.insert(row);

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "owner/core/disk/drive.h"
+#include "owner/core/disk/disk_copies.h"
 
 namespace poolkv::owner {
 
@@ -10,15 +10,15 @@ namespace poolkv::owner {
 // So those rows are *doubted* until they have been read back, after a sync that succeeded.
 class UnsyncedWrites {
  public:
-  void on_written(DiskRowId row) { written_.insert(row); }
+  void on_written(DiskSlot row) { written_.insert(row); }
   void on_sync_begun() { covered_ = std::exchange(written_, {}); }
   void on_synced(DiskResult result);
 
   // One that is to be read back now.
-  std::optional<DiskRowId> take_doubted();
-  void on_read_back(DiskRowId row, bool is_settled);
+  std::optional<DiskSlot> take_doubted();
+  void on_read_back(DiskSlot row, bool is_settled);
 
-  bool is_durable(DiskRowId row) const {
+  bool is_durable(DiskSlot row) const {
     return are_trusted() && !written_.contains(row) && !covered_.contains(row);
   }
   // Whether the next good sync would leave every copy durable.
@@ -27,7 +27,7 @@ class UnsyncedWrites {
   }
 
  private:
-  using Rows = absl::btree_set<DiskRowId>;
+  using Rows = absl::btree_set<DiskSlot>;
 
   Rows written_;
   Rows covered_;  // By the sync that is under way.

@@ -11,11 +11,14 @@ namespace poolkv::owner {
 // Replaces a copy that the disk cannot read, as on a bad sector. It may be the last good one, and
 // the error may pass. So its row is given up only when the bytes are in memory, if need be from
 // another holder. The record never changes.
+//
+// A drive that is lost is emptied in the same way, copy by copy, onto the owner's other drives.
 class Mender {
  public:
-  Mender(Copies& copies, DiskTier& disk, Fetcher& fetcher, Scrubber& scrubber,
-         LostCopyReports& lost_copy_reports)
-      : copies_(copies),
+  Mender(const Context& context, Copies& copies, DiskTier& disk, Fetcher& fetcher,
+         Scrubber& scrubber, LostCopyReports& lost_copy_reports)
+      : context_(context),
+        copies_(copies),
         disk_(disk),
         fetcher_(fetcher),
         scrubber_(scrubber),
@@ -24,17 +27,25 @@ class Mender {
   void poll();
 
  private:
+  size_t mends_on(DriveId drive) const;
+  void check_suspects(DriveId drive);
+  void empty_lost_drives();
+  bool can_leave_its_drive(const DiskCopy& copy) const;
+  bool is_to_be_replaced(const DiskCopy& copy) const;
   void start(WriteId value);
   void finish(Copy& copy);
 
+  const Context& context_;
   Copies& copies_;
   DiskTier& disk_;
   Fetcher& fetcher_;
   Scrubber& scrubber_;
   LostCopyReports& lost_copy_reports_;
-  std::set<WriteId> suspects_;
-  std::set<WriteId> under_way_;
+  std::vector<std::set<WriteId>> suspects_{context_.drives.size()};  // By drive.
+  absl::btree_map<WriteId, DriveId> under_way_;
   std::vector<WriteId> finished_;  // Among those.
+  size_t next_slot_ = 0;           // Of the lap over lost drives.
+  Time next_step_;
 };
 
 }  // namespace poolkv::owner

@@ -14,7 +14,7 @@ void SecondCrcs::on_asked(const protocol::AskSecondCrc& question) {
   if (!copies_.holds(question.value)) {
     lost_copy_reports_.ask_shard(
         question.key);  // If the record does name this owner, it must stop.
-  } else if (row == nullptr || disk_.operations().is_unreadable()) {
+  } else if (row == nullptr || disk_.operations().of(row->drive).is_unreadable()) {
     if (disk_.operations().state() != protocol::DiskState::kOpening) {
       read_memory(question);
     }
@@ -40,7 +40,7 @@ void SecondCrcs::read_disk() {
     const protocol::AskSecondCrc question = disk_line_.front();
     disk_line_.pop_front();
     DiskCopy* row = row_for(question);
-    if (row == nullptr || !disk_.is_working()) {
+    if (row == nullptr || !disk_.is_working(*row)) {
       awaiting_disk_.erase(question.value);
       continue;
     }

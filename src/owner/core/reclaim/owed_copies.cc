@@ -24,7 +24,7 @@ void OwedCopies::poll() {
     bytes = std::max(bytes, copies_.disk().pinned_footprint_in(DiskStage::kFound));
   }
   // Without a disk, all that it will reclaim has its room in the pool already.
-  copies_.pin_room().set_owed(bytes, has_heard_all || may_be_untold() || context_.drive == nullptr);
+  copies_.pin_room().set_owed(bytes, has_heard_all || may_be_untold() || !context_.has_disk());
 }
 
 // A shard may be whole while a former holder's row is the only durable one. And a word counts only

@@ -54,9 +54,9 @@ std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& qu
 // An heir claims an unpinned row unread, though a power cut may have kept it without its pages.
 void Handovers::prove(DiskCopy& row) {
   if (row.is_saved() && !row.is_proven && !row.is_unreadable && row.operations == 0 &&
-      rows_being_proven_ < kRowsProvenAtOnce) {
-    ++rows_being_proven_;
-    tier_.check(row, [this] { --rows_being_proven_; });
+      tier_.is_working(row) && rows_being_proven_[raw(row.drive)] < kRowsProvenAtOnce) {
+    ++rows_being_proven_[raw(row.drive)];
+    tier_.check(row, [this, drive = row.drive] { --rows_being_proven_[raw(drive)]; });
   }
 }
 

@@ -53,7 +53,7 @@ class Handovers {
   const Reclaimer& reclaimer_;
   Claims claims_;
   absl::btree_map<std::pair<GroupId, WriteId>, Former> formers_;  // Those with a row.
-  size_t rows_being_proven_ = 0;
+  std::array<size_t, kMostDrives> rows_being_proven_{};
   std::optional<Time> began_;
 };
 

@@ -7,7 +7,7 @@ namespace poolkv::owner {
 
 void PinsAhead::prepare(Hold copy, const protocol::Repair& repair, Done done) {
   const bool lacks_formers = *repair.must_be_durable || context_.format < Format::k13;
-  if (repair.record.pinned && lacks_formers && context_.drive != nullptr &&
+  if (repair.record.pinned && lacks_formers && context_.has_disk() &&
       enforced(Safeguard::kWritePinsAhead)) {
     arrivals_.push_back(
         {std::move(copy), repair, context_.now + kLongestWaitForDurability, std::move(done)});
@@ -46,7 +46,7 @@ std::optional<bool> PinsAhead::advance(const Arrival& arrival) {
   }
   if (row != nullptr) {
     if (row->stage != DiskStage::kWriting) {
-      tier_.want_sync();
+      tier_.want_sync(row->drive);
     }
   } else if (tier_.write_behind().try_write_now(arrival.copy, record) &&
              disk_.find(record.value.id) == nullptr) {

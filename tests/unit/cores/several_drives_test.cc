@@ -1,0 +1,261 @@
+// An owner whose disk has several drives, which fail, come and go one by one.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+using protocol::DiskState;
+
+// Each of the two owners holds every value, and has three drives.
+class SeveralDrives : public testing::Test {
+ protected:
+  static constexpr uint32_t kSize = 32 * kKiB;
+  static constexpr uint64_t kInAPool = Rig::kPoolBytes / kSize;
+  static constexpr uint64_t kDriveBytes = 2 * Rig::kPoolBytes;
+
+  static Digest key(uint64_t number) { return {number << 54, number}; }
+
+  void put_more(uint64_t count, bool pin = false, uint32_t size = kSize) {
+    for (; count > 0; --count) {
+      protocol::Commit request = rig_.reserve(key(++last_), size).value();
+      request.pin = pin;
+      ASSERT_TRUE(rig_.call(0, request));
+      rig_.pass(10ms);
+    }
+    rig_.pass(3s);
+  }
+
+  uint64_t count_readable(size_t host = 0) {
+    uint64_t count = 0;
+    for (uint64_t number = 1; number <= last_; ++number) {
+      const protocol::Read read{
+          .deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key(number)}};
+      const auto done = std::get<protocol::ReadDone>(rig_.call(host, read).value());
+      count += is_leased(done.results.at(0).status) ? 1 : 0;
+    }
+    return count;
+  }
+
+  // On the first owner's drives, from this one on.
+  uint64_t count_written(size_t first_drive = 0) {
+    uint64_t count = 0;
+    for (uint64_t number = 1; number <= last_; ++number) {
+      const auto has_it = [&](const MemoryDrive& one) {
+        return one.row_of(key(number)) != nullptr;
+      };
+      count += std::ranges::any_of(rig_.drives(0) | std::views::drop(first_drive), has_it) ? 1 : 0;
+    }
+    return count;
+  }
+
+  template <class Condition>
+  bool within(Duration span, Condition condition) {
+    for (const Time end = rig_.now() + span; rig_.now() < end; rig_.pass(50ms)) {
+      if (condition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool goes(size_t host, Duration span = 5s) {
+    rig_.owner(host).leave();
+    return within(span, [&] { return rig_.owner(host).try_to_go(false, rig_.now()); });
+  }
+
+  bool finishes(size_t host = 0, Duration span = 10s) {
+    rig_.pass(100ms);
+    return within(span, [&] { return status(host).member.pool->awaited.empty(); });
+  }
+
+  void boot_on(std::deque<MemoryDrive> drives) {
+    rig_.end(0);
+    rig_.drives(0) = std::move(drives);
+    rig_.restart(0);
+  }
+
+  // So the first owner has the last copies.
+  void lose_second_owner() {
+    rig_.end(1);
+    rig_.give({.action = protocol::Action::kRemoveOwner,
+               .name = status(1).member.identity.name,
+               .is_forced = true});
+    rig_.pass(2 * protocol::kSilentAfter);
+  }
+
+  protocol::OwnerStatus status(size_t host = 0) {
+    return rig_.master().status(rig_.now()).owners.at(host);
+  }
+  protocol::DiskReport disk() { return *rig_.owner(0).report(rig_.now()).disk; }
+  DiskState state_of(size_t drive) { return disk().drives->at(drive).state; }
+
+  Rig rig_{2, 2s, /*has_keepers=*/false, kDriveBytes, /*drives=*/3};
+  uint64_t last_ = 0;
+};
+
+TEST_F(SeveralDrives, TakeTurnsAndHoldMoreThanOneCould) {
+  put_more(4 * kInAPool);
+  for (const MemoryDrive& drive : rig_.drives(0)) {
+    EXPECT_NEAR(drive.rows().size(), last_ / 3.0, 2);
+  }
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, MayComeBackInAnyOrderBesideANewOne) {
+  put_more(2 * kInAPool);
+  lose_second_owner();
+  ASSERT_TRUE(goes(0));
+  boot_on({rig_.drive(0, 2), MemoryDrive(kDriveBytes), rig_.drive(0, 0), rig_.drive(0, 1)});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+  EXPECT_EQ(state_of(1), DiskState::kWorking);
+}
+
+TEST_F(SeveralDrives, OneThatIsReplacedCostsOnlyItsOwnCopies) {
+  put_more(2 * kInAPool);
+  const uint64_t lost = rig_.drive(0, 1).rows().size();
+  const uint64_t pulls = rig_.pulls();
+  boot_on({rig_.drive(0, 0), MemoryDrive(kDriveBytes), rig_.drive(0, 2)});
+  ASSERT_TRUE(finishes(0, 30s));
+  rig_.pass(2s);
+  EXPECT_EQ(rig_.pulls() - pulls, lost);
+  EXPECT_EQ(count_written(), last_);
+}
+
+TEST_F(SeveralDrives, OneThatIsLeftOutWithLastCopiesIsAwaitedThroughAStop) {
+  put_more(kInAPool);
+  lose_second_owner();
+  const MemoryDrive left_out = rig_.drive(0, 1);
+  boot_on({rig_.drive(0, 0), rig_.drive(0, 2)});
+  EXPECT_FALSE(finishes());
+  EXPECT_TRUE(disk().lacks_kept_disk());
+  ASSERT_TRUE(goes(0));
+  rig_.restart(0);
+  EXPECT_FALSE(finishes());
+
+  boot_on({left_out, rig_.drive(0, 0), rig_.drive(0, 1)});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, NoOldCopyOfOnePassesForIt) {
+  put_more(8);
+  const MemoryDrive old_copy = rig_.drive(0, 1);
+  put_more(8);
+  lose_second_owner();
+  const MemoryDrive real = rig_.drive(0, 1);
+  boot_on({rig_.drive(0, 0), old_copy, rig_.drive(0, 2)});
+  EXPECT_FALSE(finishes());
+  rig_.restart(0);  // It has been labelled again by now.
+  EXPECT_FALSE(finishes());
+
+  boot_on({rig_.drive(0, 0), rig_.drive(0, 1), rig_.drive(0, 2), real});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, NorDoesOneFromJustBeforeAStopsWrites) {
+  rig_.owner(0).set_disk_write_limit(1);
+  put_more(16);
+  lose_second_owner();
+  const MemoryDrive old_copy = rig_.drive(0, 1);
+  rig_.drive(0, 1).set_holding_writes(true);  // So that only the closing sync covers them.
+  ASSERT_FALSE(goes(0, 1500ms));
+  rig_.drive(0, 1).set_holding_writes(false);
+  ASSERT_TRUE(goes(0));
+  ASSERT_GT(rig_.drive(0, 1).rows().size(), old_copy.rows().size());
+  boot_on({rig_.drive(0, 0), old_copy, rig_.drive(0, 2)});
+  EXPECT_FALSE(finishes());
+}
+
+TEST_F(SeveralDrives, ANewOneTakesNothingUntilAnOlderOneListsIt) {
+  put_more(8);
+  std::deque<MemoryDrive> drives = rig_.drives(0);
+  for (MemoryDrive& drive : drives) {
+    drive.set_holding_syncs(true);
+  }
+  drives.emplace_back(kDriveBytes);
+  boot_on(drives);
+  rig_.pass(2s);
+  EXPECT_EQ(state_of(3), DiskState::kOpening);
+  rig_.drive(0, 0).set_holding_syncs(false);
+  EXPECT_TRUE(within(1s, [&] { return state_of(3) == DiskState::kWorking; }));
+}
+
+TEST_F(SeveralDrives, OneThatOpensLateHoldsUpNoOtherAndLosesNothing) {
+  put_more(kInAPool);
+  lose_second_owner();
+  rig_.drive(0, 0).set_hanging(true);
+  const uint64_t elsewhere = count_written(1);
+  rig_.restart(0);
+  rig_.pass(4s);
+  EXPECT_EQ(count_readable(), elsewhere);
+  rig_.drive(0, 0).set_hanging(false);
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, OneThatIsLostIsEmptiedAndTheOwnerStopsWithoutIt) {
+  for (const bool hangs : {false, true}) {
+    put_more(kInAPool + 8);
+    put_more(3, /*pin=*/true);
+    const size_t lost = hangs ? 1 : 0;
+    hangs ? rig_.drive(0, lost).set_hanging(true) : rig_.drive(0, lost).set_failing(true);
+    EXPECT_TRUE(within(40s, [&] { return disk().drives->at(lost).saved_bytes == 0; }));
+  }
+  rig_.pass(1s);
+  EXPECT_EQ(rig_.drive(0, 2).rows().size(), disk().copies);
+  const uint64_t copies = disk().copies;
+  lose_second_owner();
+  ASSERT_TRUE(goes(0, 15s));
+  boot_on({rig_.drive(0, 2)});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(disk().copies, copies);
+}
+
+TEST_F(SeveralDrives, ALostOneKeepsTheRowsThatNobodyElseHas) {
+  put_more(2 * kInAPool);
+  lose_second_owner();
+  rig_.drive(0, 0).set_failing(true);
+  EXPECT_LT(count_readable(), last_);
+  rig_.pass(30s);
+  rig_.drive(0, 0).set_failing(false);
+  rig_.pass(3s);
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, NoRemovalCountsOnAnOwnerUntilItHasEmptiedALostOne) {
+  put_more(2 * kInAPool);
+  rig_.drive(0, 0).set_failing(true);
+  for (MemoryDrive& drive : rig_.drives(1)) {
+    drive.set_failing(true);  // So nothing can be fetched.
+  }
+  count_readable();
+  rig_.pass(5s);
+  rig_.give({.action = protocol::Action::kRemoveOwner, .name = status(1).member.identity.name});
+  rig_.pass(1s);
+  EXPECT_NE(status(1).member.state, protocol::OwnerState::kRemoved);
+}
+
+TEST_F(SeveralDrives, OneThatHoldsItsWritesHoldsUpNoOthers) {
+  rig_.drive(0, 0).set_holding_writes(true);
+  put_more(2 * kInAPool);
+  rig_.pass(3s);
+  EXPECT_EQ(count_written(1), last_);
+}
+
+// No value lies on two, so gaps that are too small for it are of no use.
+TEST_F(SeveralDrives, AStopCanWriteEveryCopyThatWasTaken) {
+  put_more(2 * 3 * kInAPool);
+  rig_.owner(0).set_disk_write_limit(1);
+  put_more(4, /*pin=*/false, 700 * kKiB);
+  lose_second_owner();
+  rig_.set_sure(false);  // No eviction can help.
+  EXPECT_TRUE(goes(0, 15s));
+  EXPECT_EQ(count_written(), disk().copies);
+}
+
+}  // namespace
+}  // namespace poolkv
