@@ -9,10 +9,10 @@ from dataclasses import dataclass, field, replace
 from faults import hasty_chains, relief, shelves
 from faults.direct import await_direct_reads
 from faults.inject import disk_faults as disk
+from faults.inject import drive_faults as drive
 from faults.inject import kept_pools, procedures, slips, upgrades, wrecks
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
-from faults.inject import drive_faults as drive
 from faults.inject import owner_disk_faults as tier
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
