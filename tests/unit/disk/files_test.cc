@@ -38,7 +38,7 @@ TEST_F(FilesOfADisk, AreLeftAloneByAnotherOwnerEvenAFreshOne) {
   write_page(0, 3000);
   const DriveOptions rightful = options_;
   for (const bool is_fresh : {false, true}) {
-    options_ = {rightful.folder, "owner-2", kMiB, is_fresh};
+    options_ = {rightful.folder, "owner-2", kMiB, {}, is_fresh};
     EXPECT_FALSE(open());
   }
   options_ = rightful;
