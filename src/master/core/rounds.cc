@@ -18,8 +18,9 @@ constexpr size_t kShardsPerFreeEntry = 12;
 constexpr Duration kGapPerEntry = 500us;
 constexpr Duration kBurstOfEntries = 64 * kGapPerEntry;
 constexpr Duration kLongestGap = 8ms;
-// A crowded master's writes and their answers each wait as long for a frame anyway.
-constexpr Duration kCrowdedGap = 16ms;
+// A crowded master's rounds are at least kLongestGap apart, and up to this if they are large. Their
+// writes and answers then wait as long for a frame anyway.
+constexpr Duration kLongestCrowdedGap = 16ms;
 
 // A round that a caller waits for has a second, shorter pace. It lets a small fleet's writes go at
 // once, and gains nothing beyond some 30,000 commands a second, where the cores are needed more.
@@ -63,7 +64,8 @@ void RoundPacer::end(const Round& round, bool is_crowded, Time now) {
   last_entry_ = round.proposers > 0 || round.is_unfinished ? now : last_entry_;
   const Duration gap = usual_gap_after(round);
   if (is_crowded && gap > 0s) {
-    earliest_if_awaited_ = earliest_ = now + kCrowdedGap;
+    earliest_if_awaited_ = earliest_ =
+        now + std::clamp(awaited_gap_after(round), kLongestGap, kLongestCrowdedGap);
   } else {
     earliest_ = put_off(earliest_, gap, now);
     earliest_if_awaited_ = put_off(earliest_if_awaited_, awaited_gap_after(round), now);

@@ -23,13 +23,30 @@ class CrowdedMaster : public testing::Test {
     }
   }
 
+  // The first owner's lookups use up what its pace allows.
+  void crowd_beyond_pace() {
+    for (int lookups = 0; lookups < 100; ++lookups) {
+      crowd_for(5ms);
+      look_up(0);
+    }
+    rig_.pass(1ms);
+  }
+
   uint64_t call_frames() { return rig_.owner(0).links().traffic().call_frames; }
 
   Rig rig_{kFleet};
 };
 
-TEST_F(CrowdedMaster, GetsAWriteWithTheNextLookup) {
+TEST_F(CrowdedMaster, GetsAWriteAtOnceFromAnOwnerThatSeldomSpeaks) {
   crowd_for(500ms);
+  const uint64_t before = call_frames();
+  rig_.start_put({1, 1});
+  rig_.pass(1ms);
+  EXPECT_EQ(call_frames(), before + 1);
+}
+
+TEST_F(CrowdedMaster, GetsAWriteWithTheNextLookup) {
+  crowd_beyond_pace();
   const uint64_t before = call_frames();
   rig_.start_put({1, 1});
   rig_.start_put({2, 2});
@@ -43,7 +60,7 @@ TEST_F(CrowdedMaster, GetsAWriteWithTheNextLookup) {
 }
 
 TEST_F(CrowdedMaster, GetsAWriteThoughNoLookupComesAndAtOnceAfterTheCrowd) {
-  crowd_for(500ms);
+  crowd_beyond_pace();
   const uint64_t before = call_frames();
   rig_.start_put({1, 1});
   crowd_for(5ms);

@@ -200,15 +200,38 @@ TEST_F(LinkQueueTest, ALazyMessageRidesAheadOfAnUrgentOne) {
   EXPECT_EQ(sent(), (std::vector<uint64_t>{1, 2, 3}));
 }
 
-TEST_F(LinkQueueTest, ADecisionWaitsOnlyOnACrowdedThreadAndThenForOneWholeTurn) {
-  queue_.send(message(1), Urgency::kSoon);
+TEST_F(LinkQueueTest, ADecisionWaitsOnlyOnACrowdedThreadAndOnlyBeyondItsPace) {
+  const auto decisions_that_go = [&] {
+    int count = 0;
+    do {
+      queue_.send(message(1), Urgency::kSoon);
+    } while (!sent().empty() && ++count < 100);
+    return count;
+  };
+  EXPECT_EQ(decisions_that_go(), 100);
+  queue_.end_lazy_turn(true, Time(1s));
+  EXPECT_EQ(decisions_that_go(), protocol::FramePace::kFramesInBurst);
+  queue_.end_lazy_turn(true, Time(1s) + protocol::FramePace::kGap);
   EXPECT_EQ(sent(), std::vector<uint64_t>{1});
-  queue_.end_lazy_turn(true);
-  queue_.send(message(2), Urgency::kSoon);
-  queue_.end_lazy_turn(true);
-  EXPECT_TRUE(sent().empty());
-  queue_.end_lazy_turn(true);
-  EXPECT_EQ(sent(), std::vector<uint64_t>{2});
+}
+
+TEST_F(LinkQueueTest, ACrowdedThreadHoldsAnEvictionsEndForAFewTurnsUnlessItIsHurried) {
+  Time now(1s);
+  const auto turns_until_sent = [&] {
+    int turns = 0;
+    for (; sent().empty() && turns < 100; ++turns) {
+      queue_.end_lazy_turn(true, now += protocol::kLazyTurn);
+    }
+    return turns;
+  };
+  queue_.end_lazy_turn(true, now);
+  queue_.send(message(1), Urgency::kForRoom);
+  EXPECT_EQ(turns_until_sent(), protocol::lazy_turns(true) + 1);
+  queue_.send(message(2), Urgency::kForRoom);
+  queue_.hurry();
+  EXPECT_EQ(turns_until_sent(), 0);
+  queue_.send(message(3), Urgency::kForRoom);
+  EXPECT_EQ(turns_until_sent(), 0);
 }
 
 }  // namespace

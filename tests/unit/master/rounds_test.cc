@@ -40,7 +40,8 @@ TEST_F(RoundsTest, AsManyEvictionsShareTheirRounds) {
 TEST_F(RoundsTest, SoDoALargeFleetsWrites) {
   EXPECT_LT(rounds_for(signals_.awaited, 500us, 24, 3), 200U);
   is_crowded_ = true;
-  EXPECT_LT(rounds_for(signals_.awaited, 2ms, 24, 3), 70U);
+  EXPECT_LT(rounds_for(signals_.awaited, 2ms, 24, 3), 130U);
+  EXPECT_LT(rounds_for(signals_.awaited, 2ms, 240, 3), 70U);
 }
 
 TEST_F(RoundsTest, AWriteWakesAThreadThatSleepsUntilAHurriedRound) {

@@ -91,7 +91,7 @@ class LaneReader {
   std::bitset<protocol::kMaxShards + 1> is_left_;
   bool is_crowded_ = false;
   // A crowded thread calls the writers only this often, so that each turn finds a good deal.
-  Ticker hand_overs_{8ms};
+  Ticker hand_overs_{4ms};
   std::atomic<uint64_t> refused_reads_ = 0;
 
   // These are empty between calls, and kept for their memory.
