@@ -134,7 +134,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards tell-holders-at-once lapse-untold-holders)
   list(APPEND tests *.NoRenewalPassesTheNews* *.NoHolderKeepsAnOldRecord*)
   list(APPEND safeguards end-runs-first)
-  list(APPEND tests RunsTest.NoRenewalPasses*)
+  list(APPEND tests RunsTest.No*Passes*)
   list(APPEND safeguards await-every-drive check-each-drive close-with-lists list-new-drives
                          empty-lost-drives doubt-mending-owners)
   list(APPEND tests SeveralDrives.OneThatIsLeftOut* SeveralDrives.NoOldCopy* SeveralDrives.NorDoesOne*

@@ -92,6 +92,8 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
       request(attacker_, Pin{theirs}),
       request(attacker_, Abort{.asker = victim_}),
       request(attacker_, Evict{.asker = victim_}),
+      request(attacker_, PutRun{{theirs, 1}, {{}}}),
+      request(attacker_, EvictRun{{theirs, 1}, {{}}, victim_}),
       Hello{Rig::secret_of(1)},
   };
   for (size_t at = 0; at < forgeries.size(); ++at) {
@@ -100,6 +102,34 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
   }
   EXPECT_FALSE(send(connect(Party::kOwner, "1"), drain_victim_));
   expect_no_harm();
+}
+
+TEST_F(GateTest, ARunMustHaveOneBlockForEachId) {
+  const auto admits = [&](uint64_t mask, size_t blocks) {
+    const PutRun run{{{attacker_, 1000}, mask}, std::vector<Block>(blocks)};
+    return send(connect_owner("0", Rig::secret_of(0)),
+                ShardRequest{GroupId{1}, attacker_, Epoch{99}, run});
+  };
+  EXPECT_FALSE(admits(0, 0) || admits(0b101, 1) || admits(0b101, 3));
+  EXPECT_TRUE(admits(0b101, 2));
+}
+
+TEST_F(GateTest, ARunEvictsOnlyTheBlocksThatItsAskerHolds) {
+  const LinkId link = connect_owner("0", Rig::secret_of(0));
+  const auto values_after = [&](auto body) {
+    EXPECT_TRUE(send(link, ShardRequest{GroupId{1}, attacker_, Epoch{99}, body}));
+    uint64_t values = 0;
+    for (const ShardStatus& shard : rig_.master().status(rig_.now()).shards) {
+      values += shard.values;
+    }
+    return values;
+  };
+  const uint64_t before = values_after(Renew{Term{2}});
+  const WriteId first{attacker_, 1000};
+  values_after(PutRun{{first, 0b101}, {{{0, 1}}, {{0, 3}}}, {attacker_}});
+  EXPECT_EQ(values_after(PutRun{{first, 0b010}, {{{0, 2}}}, {Incarnation{77}}}), before + 3);
+  EXPECT_EQ(values_after(EvictRun{{first, 0b111}, {{{0, 1}}, {{0, 2}}, {{0, 3}}}, attacker_}),
+            before + 1);
 }
 
 // The gate and the root are on different threads, so a registration can fall between their looks.

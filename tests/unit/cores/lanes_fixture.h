@@ -32,10 +32,10 @@ class LanesTest : public testing::Test, private Host {
     heard();
   }
 
-  void commit(const ShardCommand& command) {
+  void commit(const auto&... commands) {
     Bytes entry;
     append_mark(kNewestFormat, entry);
-    encode(command, kNewestFormat, entry);
+    (encode(ShardCommand(commands), kNewestFormat, entry), ...);
     last_ = successor(last_);
     shard_.apply(last_, entry, now_);
   }

@@ -114,15 +114,25 @@ TEST_F(RunsTest, EachBlockOfARevokeRunIsARevocation) {
 }
 
 TEST_F(RunsTest, NoRenewalPassesARunOfRevocations) {
-  answers_to(puts({10, 11}));
-  commit(evictions({10, 11}));
+  protocol::PutRun saved;
+  protocol::EvictRun evicted;
+  for (uint64_t sequence = 10; join(saved, put_of(sequence)); ++sequence) {
+    ASSERT_TRUE(join(evicted, {key_of_block(sequence), {kOwner, sequence}, {}, kOwner}));
+  }
+  answers_to(saved);
+  commit(evicted, kDelete);
   name_the_stripe();
   apply_what_is_named();
-  commit(kDelete);
-  run_writer();
+  name_the_stripe();  // That of the delete.
   renew();
-  EXPECT_THAT(heard(), ElementsAre(is<protocol::RevokeRun>(), is<protocol::Revoke>(),
-                                   is<protocol::Hurry>(), is<protocol::Renewed>()));
+  EXPECT_THAT(heard(), ElementsAre(is<protocol::RevokeRun>(), is<protocol::Renewed>()));
+}
+
+TEST_F(RunsTest, NoOtherMessagePassesARunOfRevocations) {
+  answers_to(puts({10, 11}));
+  commit(evictions({10}), protocol::Delete{{kOwner, 20}, key_of_block(11)});
+  run_writer();
+  EXPECT_THAT(heard(), ElementsAre(is<protocol::RevokeRun>(), is<protocol::Hurry>()));
 }
 
 TEST(Runs, WhatDiffersInMoreThanItsBlockJoinsNoRun) {
