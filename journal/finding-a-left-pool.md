@@ -8,7 +8,7 @@ Each guard went by a path that a setting can change.
 
 ## The options
 
-Only the last was built.
+The last was built first. [The root's guard](#the-cause-and-the-roots-guard) came after a fourth and a fifth bug.
 
 | Option | Verdict |
 |---|---|
@@ -18,7 +18,7 @@ Only the last was built.
 | Match by name, port or a hash of `masters`, at the start | Other fleets on the host may share each, and a setting may change each. |
 | **Read the keepers' tables through `/proc`, once the fleet is known** | It needs no path and no note, and works with keepers of 0.3. |
 
-## The rule
+## The search
 
 An owner with a new pool does not register while a keeper on its host holds a sound pool of its fleet and its name, which no running owner has. It ends, and names that keeper. `--fresh` skips the search.
 A keeper that has died holds nothing, and no trace of it can outlast a boot.
@@ -30,5 +30,34 @@ The table has always named its fleet. Its last words now have a hash of the owne
 ## What it costs
 
 - The fleet is known only once the masters answer, so the new pool is made first, and given up at the refusal. A host without memory for both gives that as the reason.
-- The owner must see its keeper's process, and be of its user. The package's does. The chart fixes both paths. In other containers that share a folder but no processes, the link and the search caught a new name in that folder, and this rule does not. [The trace](bugs/1040-a-hidden-keeper.md) does.
+- The owner must see its keeper's process, and be of its user. The package's does. The chart fixes both paths. In other containers that share a folder but no processes, the link and the search caught a new name in that folder, and this rule does not.
 - A keeper that `--fresh` has left behind still holds its pool. Until it is stopped, it keeps out any later run that has no pool.
+
+## The cause, and the root's guard
+
+[Bug 1040](bugs/1040-a-hidden-keeper.md) hid the keeper's process, and then every folder that had a trace of it. All five bugs shared one default: a pool that the owner did not find was gone.
+Now it is gone only on proof. From format 13, an owner reports its keeper's **place**: the socket's path, and its folder's device and inode. Its successor reads that in the root's record of the name.
+
+| The successor finds | The pool |
+|---|---|
+| No keeper on record, another boot, or a disk that was closed with everything | Is not at stake. |
+| That it has asked that very socket | Is its own, or gone. |
+| That folder, without the keeper's lock on it | Is gone. |
+| Anything else | May exist. |
+
+In the last case it registers with `may_leave_pool`, and `LastCopyGuard` holds it like a run that leaves a disk behind. It joins as soon as the pool has no last copies, and needs no restart for that.
+The guard counts for one request at a time, and begins again after each fence, so two owners never pass on each other's copies.
+
+| Option | Verdict |
+|---|---|
+| Hold every new pool of the same boot. | Keepers that die with their owners would need an operator, though no setting has changed. |
+| Compare only the paths. | A container without its volume has the same path. |
+| Let the owner in after some minutes. | That makes a slow operator a loss. |
+| Have the keeper hold a link to the masters. | It would end with the pool, but also with each master's restart. |
+
+**What it costs.** If a keeper dies with its owner, its folder is replaced in the same boot, and its pool had last copies, the host stays out until another holder returns, it reboots, or `poolkv remove --force` gives them up. Its log says so.
+A run with a kept pool costs the root one more `SetPool`.
+
+**Before format 13** the root's log has no place and no boot. The record still says that a pool was kept, so a successor doubts if no keeper's socket lies at its own path.
+With a disk it doubts only after an announced restart, since a disk alone gives the same record. A root of 0.3 would not count, so the owner does not ask one, and waits for a keeper or a newer leader.
+The search of `/proc` stays for those fleets, where it also sees past a second keeper. It can go with format 12.

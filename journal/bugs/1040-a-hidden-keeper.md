@@ -14,9 +14,10 @@
 | A lock on a file that all containers share, such as a namespace's | It needs no folder, but any container on the host could take the lock and keep the owner out. |
 | **A lock on the owner's folders, whose files the keeper holds with the pool** | It ends exactly with the pool, needs no path and no write, and a keeper of any release holds it. |
 
-**Fix.** The last (`pool_trace.h`). The folders are those of `state_dir`, `socket` and `credentials`, and any one that the next run still has is enough.
-A second lock, which only the running owner holds, lets a namesake replace an owner that runs, as before.
+**The first fix** was the last of those. It left two cases: a pool that 0.3 ran last had no such trace, and a run that shared none of the three folders found none.
 
-**What remains,** both only where the keeper's process is hidden. A pool that 0.3 ran last has no trace. And a run that shares none of the three folders with the last one cannot be told from one on another machine.
+**The fix** deletes the trace. The root knows where each keeper is, and [a pool counts as gone only on proof](../finding-a-left-pool.md).
 
-**Test.** `test_a_hidden_keeper_is_noticed_through_any_one_folder`, and the two that follow it. The first of those shows what remains.
+**What remains until `poolkv upgrade finish`.** The root then knows no place. A hidden keeper goes unnoticed if a second one listens at the new path, or if its owner has a disk and has crashed. In the second case only what the disk lacks is given up.
+
+**Tests.** `test_a_hidden_keeper_is_noticed_though_every_folder_is_new`, and the five that follow it.

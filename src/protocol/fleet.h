@@ -196,9 +196,12 @@ struct Register {
   Incarnation replaces{};
   HintSince<Format::k11, PoolId> pool;
   HintSince<Format::k13, bool> has_no_disk;
+  // A keeper that this run has not asked may still hold the pool of `replaces`.
+  HintSince<Format::k13, bool> may_leave_pool;
 };
 
-// The predecessor's disk may have last copies, which this run would not reclaim. It may ask again.
+// The predecessor's disk or pool may have last copies, which this run would not reclaim. It may ask
+// again.
 struct RegisterRefused {
   static constexpr Format kSince = Format::k13;
 

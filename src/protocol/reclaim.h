@@ -2,6 +2,7 @@
 // and takes their places in the records: see spec/owners.md.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/digest.h"
@@ -55,6 +56,17 @@ inline NameDigest name_digest(std::string_view name) {
 
 inline constexpr size_t kMostReadFor = 64;
 
+// Where a pool's keeper listens. A path may lead elsewhere in another container, so the folder is
+// also given by its device and inode.
+struct KeeperPlace {
+  bool is_known = false;  // It has been reported, which takes format 13.
+  std::string socket;     // Empty if the run has had no keeper.
+  uint64_t device = 0;
+  uint64_t folder = 0;
+
+  friend bool operator==(const KeeperPlace&, const KeeperPlace&) = default;
+};
+
 // What an owner reports of its pool, until the root has committed it.
 struct PoolReport {
   PoolId id{};
@@ -66,6 +78,7 @@ struct PoolReport {
   HintSince<Format::k12, DiskMark> disk_mark;      // At the latest sync that has covered a write.
   HintSince<Format::k12, std::vector<NameDigest>> read_for;  // It comes with `is_all_on_disk`.
   HintSince<Format::k12, bool> shares_unread;
+  HintSince<Format::k13, KeeperPlace> keeper;
 };
 
 // What the root has committed of a member's pool.
@@ -90,6 +103,7 @@ struct KeptPool {
   HintSince<Format::k12, std::vector<NameDigest>> read_for;
   // Repair has since brought its pool a value that it shares with a disk which was so read for it.
   HintSince<Format::k12, bool> shares_unread;
+  HintSince<Format::k13, KeeperPlace> keeper;
 };
 
 struct Claim {

@@ -53,6 +53,8 @@ class Host {
 
   // For that too: why the root does not let this run join yet.
   virtual void on_refused(std::string_view /*reason*/) {}
+  // Until it has joined: whether a keeper that this run has not asked may hold that member's pool.
+  virtual bool may_leave_pool_of(const protocol::Member& /*predecessor*/) { return false; }
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;

@@ -37,7 +37,6 @@ struct WorkerNote {
 constexpr uint64_t kUnknownMasters = UINT64_MAX;
 
 constexpr ParcelId kPoolParcel{1};
-constexpr ParcelId kTraceParcel{2};
 constexpr uint64_t kFirstSegmentParcel = uint64_t{1} << 32;
 constexpr uint64_t kFirstWorkerParcel = uint64_t{2} << 32;
 
@@ -104,13 +103,12 @@ Result<bool> keeps_pool_of(const std::string& keeper, const std::string& name) {
 
 }  // namespace
 
-KeptPool::KeptPool(keeper::Deposit deposit, const Options& options, PoolTrace trace)
+KeptPool::KeptPool(keeper::Deposit deposit, const Options& options)
     : deposit_(std::move(deposit)),
-      trace_(std::move(trace)),
       name_(options.daemon.name),
       masters_(crc32c(encode(options.daemon.masters))) {}
 
-Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, PoolTrace trace) {
+Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_t kernel) {
   if (Result<> checked = pool::check_pool_size(options.pool_bytes); !checked) {
     return checked.error();
   }
@@ -118,7 +116,7 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, PoolTra
   if (!deposit) {
     return deposit.error();
   }
-  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options, std::move(trace)));
+  std::unique_ptr<KeptPool> kept(new KeptPool(*std::move(deposit), options));
   const bool is_offered = !kept->deposit_.parcels().empty();
   if (!options.fresh) {
     if (const Result<> suits = kept->open_table_file(options.pool_bytes); !suits) {
@@ -134,6 +132,12 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, PoolTra
   }
   kept->last_words().owner = hash_of_name(kept->name_);
   kept->may_replace_left_pool_ = !options.fresh && kept->table_.fleet() == protocol::FleetId{};
+  if (!options.fresh) {
+    kept->successor_ = {.kernel = kernel,
+                        .keeper = kept->deposit_.path(),
+                        .has_old_pool = !kept->may_replace_left_pool_,
+                        .has_disk = !options.disk.empty()};
+  }
   kept->had_keeper_ = kept->deposit_.has_keeper();
   if (!kept->deposit_.has_keeper()) {
     spdlog::info("no keeper listens at {}, so a restart would empty this pool",
@@ -320,6 +324,9 @@ std::vector<WorkerId> KeptPool::tend() {
     had_keeper_ ? spdlog::info("handed the pool to the keeper at {}", deposit_.path())
                 : spdlog::warn("the keeper has gone, so a restart would empty this pool");
   }
+  if (is_kept()) {
+    place_ = place_of_keeper(deposit_.path());
+  }
   FormerWorkers::Changes changes = former_workers_->survey();
   for (const WorkerId id : changes.removed) {
     remove_worker(id);
@@ -351,26 +358,14 @@ Result<> KeptPool::check_for_left_pool(protocol::FleetId fleet) {
       return is_own.error();
     }
   }
-  erase_trace();  // A run may have ended with this pool before its table named the fleet.
-  if (trace_.shows_left_pool(fleet)) {
-    return refusal("is with a keeper that this run cannot see", "the former --socket and --keeper");
-  }
   return {};
 }
 
-void KeptPool::leave_trace(protocol::FleetId joined) {
-  deposit_.put(kTraceParcel, {.files = trace_.leave(joined)});
-}
-
-void KeptPool::erase_trace() {
-  if (const auto parcel = deposit_.parcels().find(kTraceParcel);
-      parcel != deposit_.parcels().end()) {
-    PoolTrace::erase(parcel->second.files);
-  }
+bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor) const {
+  return successor_ && may_be_kept_elsewhere(predecessor, *successor_);
 }
 
 void KeptPool::give_up() {
-  erase_trace();
   deposit_.clear();
 }
 

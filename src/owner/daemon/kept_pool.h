@@ -2,8 +2,8 @@
 
 #include "keeper/deposit.h"
 #include "owner/core/environment.h"
+#include "owner/daemon/keeper_place.h"
 #include "owner/daemon/options.h"
-#include "owner/daemon/pool_trace.h"
 #include "owner/daemon/table_file.h"
 #include "owner/ipc/former_workers.h"
 
@@ -18,7 +18,7 @@ namespace poolkv::owner {
 class KeptPool {
  public:
   // The one that the keeper holds, or else a new one. An error leaves the keeper's where it is.
-  static Result<std::unique_ptr<KeptPool>> open(const Options& options, PoolTrace trace);
+  static Result<std::unique_ptr<KeptPool>> open(const Options& options, uint64_t kernel);
 
   pool::Pool& pool() const { return *pool_; }
   TableFile::LastWords& last_words() const { return file_->last_words(); }
@@ -34,11 +34,13 @@ class KeptPool {
   // Keeps in touch with the keeper. Gives the former workers that are gone since the last call.
   std::vector<WorkerId> tend();
   bool is_kept() const;  // By a keeper that a successor could find.
+  const protocol::KeeperPlace& place() const { return place_; }  // Of its latest keeper.
 
   // Call it until the owner has joined, with the fleet that it has chosen, if any. It fails if this
-  // pool is new, and would replace one that a changed --socket or --keeper has left behind.
+  // pool is new, and would replace one that a keeper in sight of this run holds.
   Result<> check_for_left_pool(protocol::FleetId fleet);
-  void leave_trace(protocol::FleetId joined);
+  // Whether a keeper out of its sight might hold one. Until it has joined, any thread may ask.
+  bool may_leave_pool_of(const protocol::Member& predecessor) const;
   void note_joined() { last_words().joined_through = masters_; }
   // Whether --masters may have changed since a run last joined the fleet. If so, another fleet that
   // answers there need not have taken the place of the pool's.
@@ -51,7 +53,7 @@ class KeptPool {
   void give_up();
 
  private:
-  KeptPool(keeper::Deposit deposit, const Options& options, PoolTrace trace);
+  KeptPool(keeper::Deposit deposit, const Options& options);
 
   Result<> open_table_file(uint64_t pool_bytes);  // If the keeper has one.
   Result<> check_for_damage();
@@ -60,10 +62,8 @@ class KeptPool {
   Result<> take_over_workers();
   Result<> create(const Options& options);
   Result<> deposit_pool();
-  void erase_trace();
 
   keeper::Deposit deposit_;
-  PoolTrace trace_;
   const std::string name_;
   const uint64_t masters_;  // A hash of --masters.
   std::optional<TableFile> file_;
@@ -73,6 +73,8 @@ class KeptPool {
   std::optional<FormerWorkers> former_workers_;
   Time former_hits_end_;
   Time former_transfers_end_;
+  std::optional<Successor> successor_;  // Empty with --fresh.
+  protocol::KeeperPlace place_{.is_known = true};
   bool had_keeper_ = false;
   bool may_replace_left_pool_ = false;
 };

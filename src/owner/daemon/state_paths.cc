@@ -90,12 +90,6 @@ std::vector<fs::path> choose_witness_stems(const Options& options) {
   return stems;
 }
 
-std::vector<fs::path> folders_for_trace(const Options& options,
-                                        const std::vector<fs::path>& witness_stems) {
-  return {witness_stems.front().parent_path(), fs::path(options.socket).parent_path() / ".",
-          options.daemon.credentials};
-}
-
 bool shares_volume_with_disk(const Options& options, const fs::path& path) {
   return std::ranges::any_of(options.disk, [&](const std::string& folder) {
     return !folder.empty() && device_of(folder) == device_of(path);

@@ -11,11 +11,6 @@ namespace poolkv::owner {
 // given is noted beside the socket, so that a run by hand finds that of the unit.
 std::vector<std::filesystem::path> choose_witness_stems(const Options& options);
 
-// Those that may outlast a container. Not the disk's, which a keeper would keep from being
-// unmounted.
-std::vector<std::filesystem::path> folders_for_trace(
-    const Options& options, const std::vector<std::filesystem::path>& witness_stems);
-
 // By their names alone, since either may hang.
 bool shares_volume_with_disk(const Options& options, const std::filesystem::path& path);
 

@@ -3,11 +3,11 @@
 import shutil
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import pytest
 
 from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
-from known_bugs import known_bug, promise
 from network import needs_root
 from reboots import Start, contents
 from released import RELEASED_BIN, use_programs
@@ -141,33 +141,82 @@ def container() -> list[str]:
     return command
 
 
-@pytest.mark.parametrize("same", ["--socket", "--state-dir", "--credentials"])
-def test_a_hidden_keeper_is_noticed_through_any_one_folder(
-    fleet: Cluster, container: list[str], same: str
-) -> None:
-    """Bug 1040."""
-
-    def moved(owner: Node) -> list[str]:
-        folder = fleet.dir / f"new-{owner.name}"
-        credentials = owner.argv[owner.argv.index("--credentials") + 1]
-        shutil.copytree(credentials, folder)
-        argv = list(owner.argv)
-        for flag, path in ("--socket", "socket"), ("--state-dir", "."), ("--credentials", "."):
-            if flag != same:
-                argv[argv.index(flag) + 1] = str(folder / path)
-        if same == "--socket":
-            argv[argv.index(same) + 1] += "2"
-        return [*container, *argv]
-
+def check_waits(fleet: Cluster, owners: list[Node], words: str) -> None:
+    """The operator then takes the setting back."""
+    for owner in owners:
+        wait_until(lambda owner=owner: words in owner.log() or not owner.is_running(), "it decides")
+    for owner in owners:
+        assert "a keeper that this run cannot see" in owner.log()
+        assert "joined the fleet" not in owner.log()
     for owner in fleet.owners:
-        owner.argv += ["--state-dir", str(fleet.dir / "state")]
-    restart_together(fleet, lambda owner: owner.argv)
-    fleet.tool("wait")
-    restart_together(fleet, moved)
-    check_refusals(fleet, "is with a keeper that this run cannot see")
+        owner.crash()
+    for owner in fleet.owners:
+        owner.restart()
+    assert contents(fleet.owners[0], PINS) == PINS
 
 
-@known_bug(1040)
+def in_new_folders(fleet: Cluster, owner: Node) -> list[str]:
+    folder = fleet.dir / f"new-{owner.name}"
+    argv = owner.argv_with("--socket", folder / "socket")
+    place = argv.index("--credentials") + 1
+    argv[place] = str(shutil.copytree(argv[place], folder))
+    return argv
+
+
+@left_by_either_release
+def test_a_hidden_keeper_is_noticed_though_every_folder_is_new(
+    fleet: Cluster, container: list[str], request: pytest.FixtureRequest
+) -> None:
+    """Bug 1040. Masters of 0.3 count no last copies, so there the owners do not ask."""
+    restart_together(fleet, lambda owner: [*container, *in_new_folders(fleet, owner)])
+    is_counted = request.node.callspec.params["fleet"] == BIN
+    check_waits(fleet, fleet.owners, "has the last copies of" if is_counted else "cannot see")
+
+
+def test_a_hidden_keeper_is_noticed_though_the_path_is_the_same(
+    fleet: Cluster, container: list[str], tmp_path: Path
+) -> None:
+    """Each container has a new, empty volume for its socket."""
+
+    def on_new_volume(owner: Node) -> list[str]:
+        argv = list(owner.argv)
+        place = argv.index("--credentials") + 1
+        argv[place] = str(shutil.copytree(argv[place], tmp_path / owner.name))
+        script = 'mount -t tmpfs -o mode=700 none "$0" && exec "$@"'
+        return [*container, "sh", "-c", script, str(Path(owner.socket).parent), *argv]
+
+    restart_together(fleet, on_new_volume)
+    check_waits(fleet, fleet.owners, "has the last copies of")
+
+
+def test_owners_that_crash_together_do_not_count_on_each_other(
+    fleet: Cluster, container: list[str]
+) -> None:
+    """The masters take both for live, so the first may join. The second then has last copies."""
+    pair = fleet.owners[:2]
+    for owner in pair:
+        owner.crash()
+    for owner in pair:
+        owner.restart([*container, *in_new_folders(fleet, owner)])
+
+    def held() -> list[Node]:
+        return [owner for owner in pair if "has the last copies of" in owner.log()]
+
+    wait_until(held, "one is held back")
+    check_waits(fleet, held()[:1], "has the last copies of")
+
+
+def test_a_hidden_keeper_without_last_copies_keeps_no_owner_out(
+    fleet: Cluster, container: list[str]
+) -> None:
+    owner = fleet.owners[0]
+    owner.crash()
+    owner.restart([*container, *in_new_folders(fleet, owner)])
+    wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
+    owner.kill()
+    assert contents(fleet.owners[1], PINS) == PINS
+
+
 @pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
 def test_a_hidden_keeper_of_the_last_release_is_noticed(
     fleet: Cluster, container: list[str]
@@ -175,16 +224,13 @@ def test_a_hidden_keeper_of_the_last_release_is_noticed(
     owner = fleet.owners[0]
     owner.crash()
     owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
-    wait_until(lambda: "joined the fleet" in owner.log() or not owner.is_running(), "it decides")
-    owner.kill()
-    with promise():
-        assert "joined the fleet" not in owner.log()
+    check_waits(fleet, [owner], "cannot see")
 
 
 def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
     fleet: Cluster, container: list[str]
 ) -> None:
-    """Nor does a neighbour's pool, whose trace is on the same folders."""
+    """Though it has last copies, and a neighbour's keeper is in the same folder."""
     owner, neighbour = fleet.owners[:2]
     neighbour.crash()
     owner.crash()
@@ -205,7 +251,7 @@ def test_a_paused_keeper_is_found_too(fleet: Cluster) -> None:
 
 @left_by_either_release
 def test_an_owner_whose_keeper_has_died_joins_beside_others_pools(
-    fleet: Cluster, start_cluster: Start
+    fleet: Cluster, start_cluster: Start, request: pytest.FixtureRequest
 ) -> None:
     """One is its neighbour's, and one has its name but is of another fleet."""
     stranger = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32)
@@ -218,6 +264,11 @@ def test_an_owner_whose_keeper_has_died_joins_beside_others_pools(
     fleet.keepers[0].kill()
 
     owner.restart(elsewhere(fleet, owner))
+    if request.node.callspec.params["fleet"] == RELEASED_BIN:
+        # Nobody knows where a keeper of 0.3 was, so the operator does as the owner says.
+        wait_until(lambda: "start one for this run's socket" in owner.log(), "it says what to do")
+        socket = fleet.dir / "other" / f"{owner.name}.keeper"
+        fleet.keepers[0].restart(fleet.keepers[0].argv_with("--socket", socket))
 
     wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
     for each in (namesake, neighbour):

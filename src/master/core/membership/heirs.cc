@@ -42,7 +42,7 @@ bool is_news(const PoolReport& report, const KeptPool& pool) {
   return report.id != pool.id || report.is_restarting != pool.is_restarting ||
          report.is_shutting_down != pool.is_shutting_down ||
          report.is_all_on_disk != pool.is_all_on_disk ||
-         report.shares_unread != pool.shares_unread ||
+         report.shares_unread != pool.shares_unread || *report.keeper != *pool.keeper ||
          (report.has_reclaimed &&
           (!pool.awaited.empty() || *report.unused_disk != *pool.unused_disk));
 }
@@ -56,6 +56,7 @@ void take_report(const PoolReport& report, KeptPool& pool) {
   pool.read_for = report.read_for;
   pool.read_for->resize(std::min(pool.read_for->size(), protocol::kMostReadFor));
   pool.shares_unread = report.shares_unread;
+  pool.keeper = report.keeper;
   pool.disk_mark = std::max(*pool.disk_mark, *report.disk_mark);
   if (report.has_reclaimed) {
     pool.awaited.clear();

@@ -137,6 +137,7 @@ class MasterLinks {
   void send_lazily(GroupId shard, const Request& request);
   void send_to(LinkId link, const protocol::ToMaster& message) { outbox_.send(link, message); }
   void send_to(LinkId link, protocol::ProbeChain probe);
+  bool does_root_speak(Format format) const;  // On the link that `send_to_root` takes now.
   void send_to_root(const protocol::ToMaster& message);
 
   // Tells every master which fleet this owner is of, and asks the same of it.
