@@ -3,6 +3,7 @@
  * The key's versions are numbered in the order of the log. `told` is the one that has settled last,
  * which the leader tells and the holders serve. A mirror's Present must name that very version.
  * And while an acknowledged value, or one that has overwritten it, is there, no reader may miss.
+ * Until the key is written again, no leader may hold that value back, and not all mirrors.
  *
  * grants.pml checks leases, epochs and confirmations message by message. Here a confirmation, a new
  * epoch and the end of an earlier lease reach the leader at once, which lets it act soonest.
@@ -37,6 +38,8 @@
  *   BREAK=25  in the same log
  *   BREAK=26  an answer serves only reads that began before the question
  *   BREAK=27  a mirror answers only once it knows the fences of its renewal's roster
+ *   BREAK=28  a value is acknowledged only once its key's settling is in the log,
+ *   BREAK=29  and one mirror of the lineup has its listing
  */
 #ifndef BREAK
 #define BREAK 0
@@ -97,6 +100,7 @@ bool renewal_names_fence, knows_fence;
 /* What the other hosts have seen. */
 byte told;
 bool is_acknowledged;
+bool is_promised; /* the present version itself is acknowledged */
 byte first_miss;  /* one more than the lineup at which a mirror has said Absent since then, */
 bit first_misser; /* and which mirror */
 byte kept_answer; /* only where rule 26 is left out */
@@ -123,6 +127,10 @@ byte kept_answer; /* only where rule 26 is left out */
 #define ANSWERS(m) (((mirror[m].is_whole && IN_TIME(m)) || mirror[m].is_earlier) && \
                     (knows_fence || !renewal_names_fence || !RULE(27)))
 
+#define WITHHOLDS(m) (!IN(members[lineup], m) || (ANSWERS(m) && mirror[m].entry == WITHHELD && \
+                                                  mirror[m].its_lineup == lineup))
+#define ALL_WITHHOLD (WITHHOLDS(0) && WITHHOLDS(1))
+
 inline send(m, kind, names_key) {
   link[m] ! kind, (names_key -> ENTRY : UNTOLD), (kind == Whole -> lineup : 0),
             (kind == Whole -> THROUGH : 0)
@@ -145,6 +153,14 @@ inline send_change(m, ends_value) {
 inline send_write(m) {
   send_change(m, HAS_VALUE((version - 1)));
   feed[m].owes_put = (feed[m].stage == Whole -> len(link[m]) : feed[m].owes_dismissal)
+}
+
+inline send_listing(m) {
+  send_change(m, false);
+  if
+  :: feed[m].stage == Whole && RULE(29) -> feed[m].owes_put = len(link[m])
+  :: else
+  fi
 }
 
 inline send_lineup(m) {
@@ -177,6 +193,7 @@ inline commit_write() {
   version++;
   told = (unsettled -> told : version); /* a lookup may come at once */
   is_acknowledged = is_acknowledged && HAS_VALUE(version);
+  is_promised = false;
   first_miss = (is_acknowledged -> first_miss : 0)
 }
 
@@ -224,12 +241,15 @@ end:
        unsettled = false;
        told = version;
        if
-       :: HAS_VALUE(version) -> send_change(0, false); send_change(1, false)
+       :: HAS_VALUE(version) -> send_listing(0); send_listing(1)
        :: else
        fi }
   :: d_step { tombstone != 0 && !unsettled -> tombstone = 0 }
-  :: d_step { !unsettled && HAS_VALUE(version) && (IS_COVERED || !RULE(11)) ->
-       is_acknowledged = true }
+  :: d_step { !unsettled && (tombstone == 0 || !RULE(28)) && HAS_VALUE(version) &&
+              (IS_COVERED || !RULE(11)) ->
+       is_acknowledged = true;
+       is_promised = true }
+  :: d_step { is_promised -> assert(!unsettled && (members[lineup] == 0 || !ALL_WITHHOLD)) }
   :: d_step { tombstone == 0 && HAS_VALUE(version) && !RULE(12) -> is_acknowledged = true }
   /* A failover. The last entry may have been fed to nobody, and what was sent may still arrive. */
   :: atomic { failovers > 0 ->

@@ -252,6 +252,7 @@ Safeguard named(std::string_view name) {
       {"retire-former-lineup", Safeguard::kRetireFormerLineup},
       {"tell-holders-at-once", Safeguard::kTellHoldersAtOnce},
       {"lapse-untold-holders", Safeguard::kLapseUntoldHolders},
+      {"log-settling", Safeguard::kLogSettling},
       {"save-only-covered", Safeguard::kSaveOnlyCovered},
       {"resume-from-settled", Safeguard::kResumeFromSettled},
       {"resume-only-same-log", Safeguard::kResumeOnlySameLog},

@@ -272,6 +272,7 @@ enum class Safeguard {
   kAwaitInheritedMirrors,    // under an earlier leader's lease either,
   kRetireFormerLineup,       // nor the lineup before that.
   kSaveOnlyCovered,          // A save counts on another's value only then.
+  kLogSettling,              // A rewritten key is acknowledged once its settling is in the log.
   kTellHoldersAtOnce,        // News of a record's holders waits for no mirror.
   kLapseUntoldHolders,       // If it waits for a doubt to end, the holders' epochs end.
   kResumeFromSettled,        // A mirror resumes from before every unsettled key,

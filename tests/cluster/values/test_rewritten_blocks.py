@@ -7,7 +7,6 @@ from mirrors import await_mirrors
 
 import poolkv
 from harness import KIB, PATIENCE, Cluster, Node, payload, wait_until
-from known_bugs import known_bug, promise
 
 Start = Callable[..., Cluster]
 
@@ -31,9 +30,8 @@ def shortest_match(store: poolkv.Client, seconds: float) -> int:
     return shortest
 
 
-@known_bug(1100, by_a_race=True)
 def test_a_failover_hides_no_block_that_was_saved_again(start_cluster: Start) -> None:
-    """The silent owner keeps the new leader in doubt for a whole lease."""
+    """Bug 1100. The silent owner keeps the new leader in doubt for a whole lease."""
     fleet = start_cluster(owners=5, flags=("--shards", 1))
     await_mirrors(fleet.status)
     leader, writer, reader = leader_of(fleet), fleet.connect(0), fleet.connect(1)
@@ -42,5 +40,4 @@ def test_a_failover_hides_no_block_that_was_saved_again(start_cluster: Start) ->
     save(writer)
     with leader.paused(), fleet.owners[4].paused():
         shortest = shortest_match(reader, seconds=2)
-    with promise():
-        assert shortest == len(KEYS)
+    assert shortest == len(KEYS)

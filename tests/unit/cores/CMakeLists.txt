@@ -139,6 +139,8 @@ if(POOLKV_SABOTAGE)
                          empty-lost-drives doubt-mending-owners)
   list(APPEND tests SeveralDrives.OneThatIsLeftOut* SeveralDrives.NoOldCopy* SeveralDrives.NorDoesOne*
                     SeveralDrives.ANewOne* SeveralDrives.OneThatIsLost* SeveralDrives.NoRemoval*)
+  list(APPEND safeguards log-settling)
+  list(APPEND tests *.NoFailoverHidesARewritten*)
   list(APPEND safeguards fill-new-disk)
   list(APPEND tests KeptPoolAndDisk.ANewDisk*)
   list(APPEND safeguards outwait-silent-disks give-way-to-saves end-only-mismatches mend-unreadable

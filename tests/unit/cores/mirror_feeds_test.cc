@@ -229,7 +229,8 @@ TEST_F(MirrorFeedsTest, NoHolderKeepsAnOldRecordOfAKeyInDoubt) {
   const WriteId value{kWriter, ++sequence_};
   commit(protocol::Put{.value = {kOld, value}, .holders = {kWriter, kFirst}});
   pass(40ms, {kFirst, kSecond, kWriter});
-  ASSERT_TRUE(is_decided(value));
+  send(kWriter, protocol::Lookup{.key = kOld, .wants_grant = true});
+  ASSERT_TRUE(std::get<protocol::Found>(peers_[kWriter].heard.back()).granted);
   fail_over();
   begin_epoch(kWriter);
   std::vector<LaneReader::Answer>& heard = peers_[kWriter].heard;
@@ -282,7 +283,35 @@ TEST_F(MirrorFeedsTest, AnOverwrittenKeyIsWithheldUntilItSettles) {
   EXPECT_FALSE(is_decided(id));
   confirm(kSecond);
   EXPECT_EQ(peers_[kFirst].table[kOld], id);
+  commit(SettleKey{kOld, id});
+  EXPECT_FALSE(is_decided(id) || may_save_count_on(kOld));  // No mirror has confirmed the listing.
+  confirm(kFirst);
+  EXPECT_TRUE(is_decided(id) && may_save_count_on(kOld));
+}
+
+TEST_F(MirrorFeedsTest, NoFailoverHidesARewrittenValue) {
+  const WriteId id = put(kOld);
+  pass(40ms, {kFirst, kSecond, kWriter});
+  EXPECT_FALSE(is_decided(id) || may_save_count_on(kOld));
+  commit(SettleKey{kOld, id});
   EXPECT_TRUE(is_decided(id));
+
+  fail_over();
+  begin_epoch(kWriter);
+  send(kWriter, protocol::Lookup{kOld});
+  EXPECT_TRUE(std::holds_alternative<protocol::Found>(peers_[kWriter].heard.back()));
+}
+
+TEST_F(MirrorFeedsTest, TheSettlingOfAnEarlierValueLeavesALaterTombstone) {
+  const WriteId earlier = put(kOld);
+  pass(40ms, {kFirst, kSecond, kWriter});
+  put(kOld);
+  commit(SettleKey{kOld, earlier});
+
+  fail_over();
+  begin_epoch(kWriter);
+  send(kWriter, protocol::Lookup{kOld});
+  EXPECT_TRUE(std::holds_alternative<protocol::Unsettled>(peers_[kWriter].heard.back()));
 }
 
 TEST_F(MirrorFeedsTest, ADismissedMirrorIsAwaitedForItsLeaseAndNoLonger) {

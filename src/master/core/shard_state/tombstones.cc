@@ -47,6 +47,13 @@ void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
   }
 }
 
+void ShardState::carry_out(const SettleKey& settle, Effect& effect) {
+  effect.key = settle.key;
+  if (const auto record = records_.find(settle.key); record && record->value.id == settle.value) {
+    last_tombstones_[stripe_of(settle.key)].erase(settle.key);
+  }
+}
+
 void ShardState::add_tombstone(const Tombstone& tombstone) {
   tombstones_.push_back(tombstone);
   auto& stripe = last_tombstones_[stripe_of(tombstone.key)];
