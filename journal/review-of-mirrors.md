@@ -37,9 +37,9 @@ One run under ThreadSanitizer failed, with three reads that left their buffers z
 - **Tiny owners, one owner, and 600 at once.** Tables beyond the allowance are dropped at the next step, and the mirror then abstains.
 - **The pace of rounds, and small packets after a stall.** No lost wake-up, and no way for either to change an answer. Of the passing of slow targets and relays only the difference was read.
 
-## Left as they are
+## Two suspicions
 
-Neither was reproduced, so neither has a test.
+Neither was reproduced. A later reader examined both.
 
-- A mirror that resumes keeps its old position while it applies the new leader's changes. If the masters then go back to a backup that has that position but not those changes, it could resume with records of the other history. The owners' witness should refuse that backup first.
-- A `Watch` that is delayed until its sender has been dismissed and enlisted again would resume a table that was dropped. That mirror would abstain until its next epoch. It needs a delay of five seconds within one epoch.
+- A mirror that resumes keeps its old position while it applies the new leader's changes. If the masters then go back to a backup that has that position but not those changes, it could resume with records of the other history. The owners' witness should refuse that backup first. But nothing orders the witness before the changes, so a mirror now forgets its position while it resumes. A resumption that is cut short costs a load.
+- A `Watch` that is delayed until its sender has been dismissed and enlisted again would resume a table that was dropped. That mirror would abstain until its next epoch. It needs a delay of five seconds within one epoch. It is left, since a mirror without a table gives no vote, and a miss needs every mirror's.

@@ -342,6 +342,7 @@ inline apply(m) {
        entry = (RULE(22) -> UNTOLD : mirror[m].entry);
        drop_table(m);
        mirror[m].is_whole = !RULE(2)
+  :: stage == Resuming -> mirror[m].has_position = false
   :: stage == Dismissed && RULE(10) -> drop_table(m)
   :: stage == Whole ->
        mirror[m].is_whole = true;

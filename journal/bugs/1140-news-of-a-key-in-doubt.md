@@ -21,4 +21,5 @@ The leader does not close the epoch itself, since the owner may serve until it h
 
 **The test.** `MirrorFeedsTest.NoHolderKeepsAnOldRecordOfAKeyInDoubt`, with the switch `lapse-untold-holders`. It shows what the holder hears, and does not play the stop. There is no test on real processes.
 
-**Not examined.** `Saved` also waits while a leader is unsure of its quorum. A renewal on a link's thread might pass it by one turn of the writer.
+**A leader that is unsure of its quorum** holds `Saved` back too. This was only read. A renewal that it gives meanwhile is backdated to its last sure moment, and so proves nothing later.
+Once it is sure again, a renewal can pass that `Saved` by one turn of the writer. But the `Decided` waits with it. So a holder that stops in that turn meets just what it would have met had the change come one turn later, and nothing keeps a record from changing after a renewal. It is left as it is.

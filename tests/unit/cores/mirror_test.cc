@@ -227,6 +227,16 @@ TEST_F(MirrorTest, AnswersThroughAFailoverAndSaysSo) {
   EXPECT_EQ(vote_on(kOther), present(record_of(kOther)));
 }
 
+TEST_F(MirrorTest, AResumptionThatIsCutShortLeavesNoPosition) {
+  load();
+  elect(Term{2});
+  follower_.on_enlisted(kShard);
+  feed({.stage = FeedStage::kResuming, .listed = {record_of(kOther)}});
+  elect(Term{3});
+  follower_.on_enlisted(kShard);
+  EXPECT_EQ(latest<protocol::Watch>().position, protocol::FeedPosition{});
+}
+
 TEST_F(MirrorTest, ANewLeaseDoesNotProlongAnEarlierTable) {
   load();
   state_.now += 300ms;

@@ -60,6 +60,8 @@ void FeedFollower::apply(GroupId id, const protocol::Changes& changes) {
     if (std::exchange(shard.stage, Stage::kWhole) != Stage::kWhole) {
       leave_earlier_lease(id);
     }
+  } else {
+    shard.position = {};  // The table has changes now that a log with that position may lack.
   }
 }
 
