@@ -111,12 +111,13 @@ TEST(ARepairByTheWriter, StaysInTheKeptPoolThoughItsPutIsAnsweredMeanwhile) {
   rig.give({protocol::Action::kDrainOwner,
             rig.master().status(rig.now()).owners.at(2).member.identity.name});
   rig.pass(400ms);
-  rig.set_full(true);  // No Adopt is committed.
+  rig.set_adopts_lost(true);
   rig.hold_checks(false);
   ASSERT_FALSE(rig.reply());
 
   rig.pass(500ms);
   ASSERT_TRUE(rig.reply());
+  ASSERT_TRUE(is_offered());  // The repair is still undecided.
   EXPECT_TRUE(is_kept());
 }
 

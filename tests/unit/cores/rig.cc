@@ -30,14 +30,18 @@ owner::CopyTable table_in(Bytes& memory) {
   return kept ? *kept : owner::CopyTable::create(memory, Rig::kPoolBytes, ++last_id);
 }
 
-Bytes edited(ByteSpan batch, bool loses_heartbeats, bool declines_tables) {
+Bytes edited(ByteSpan batch, bool loses_heartbeats, bool loses_adopts, bool declines_tables) {
   Bytes rest;
   const auto edit = [&](protocol::ToMaster& message) {
     auto* request = std::get_if<protocol::ShardRequest>(&message);
     if (auto* renew = request != nullptr ? std::get_if<protocol::Renew>(&request->body) : nullptr) {
       *renew->fill.declines_tables |= declines_tables;
     }
-    if (!loses_heartbeats || !std::holds_alternative<protocol::Heartbeat>(message)) {
+    const bool is_lost =
+        request != nullptr
+            ? loses_adopts && std::holds_alternative<protocol::Adopt>(request->body)
+            : loses_heartbeats && std::holds_alternative<protocol::Heartbeat>(message);
+    if (!is_lost) {
       encode(message, kNewestFormat, rest);
     }
   };
@@ -76,7 +80,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
 
   void send_to_master(LinkId /*link*/, ByteSpan batch) override {
-    later([this, bytes = edited(batch, rig.loses_heartbeats_, rig.declines_tables_)] {
+    later([this,
+           bytes = edited(batch, rig.loses_heartbeats_, rig.loses_adopts_, rig.declines_tables_)] {
       POOLKV_CHECK(rig.frontend().on_batch(link, bytes, rig.now_));
     });
   }
