@@ -36,6 +36,15 @@ class Puts {
   bool may_name_self() const;
 
  private:
+  // A put starts at the top, and mostly skips the second. If its shard turns it down, it may start
+  // at either of the first two again, under a new id.
+  enum class Stage : uint8_t {
+    kPreparing,   // It waits for a first look at its key, for its namespace, or for a pin's room.
+    kVerifying,   // Its key is taken, and that value's holders are asked to read their copies.
+    kCopying,     // Its targets are asked to store it.
+    kCommitting,  // It has its copies, or a value to pin, and waits for the shard to decide.
+  };
+
   enum class Standing : uint8_t {
     kAsked,
     kSlow,  // Still in the race, but another has been asked in its place.
@@ -64,13 +73,13 @@ class Puts {
     Twins::Claim claim;
     Grant grant;
     WriteReceipt receipt;
-    protocol::Put commit;  // Its holders are filled in when it is submitted.
+    protocol::Put commit;  // Its holders are filled in when it has its copies.
     Deadline deadline;
-    std::optional<Time> found_value;  // When it first learned that the key is taken.
-    bool submitted = false;
+    std::optional<Time> key_taken_at;  // When it first learned of that.
+    Stage stage = Stage::kPreparing;
     PinRoom::Promise pin_room;    // If this owner is among its targets.
     bool lacks_pin_room = false;  // Some owner has declined it for that.
-    Offer offer;                  // If it has been submitted with this owner among its holders.
+    Offer offer;                  // If it is committing, with this owner among its holders.
     std::vector<Target> targets;
     Duration waited{};  // For its targets, by its next reminder.
     Alarms::Handle reminder;
@@ -80,6 +89,7 @@ class Puts {
 
     WriteId id() const { return commit.value.id; }
     size_t count(Standing standing) const;
+    protocol::WriteOutcome outcome_at_deadline() const;
   };
 
   // Puts of one save that are offered to the same owners. It may come in several requests.
