@@ -96,6 +96,10 @@ void add_metrics(const MasterTraffic& traffic, service::Metrics& out) {
     out.counter("owner_shard_requests_total", "Requests sent to the shards' leaders.",
                 traffic.requests[kind], {{"kind", MasterTraffic::kNames[kind]}});
   }
+  for (const size_t kind : {MasterTraffic::kPut, MasterTraffic::kEviction}) {
+    out.counter("owner_joined_requests_total", "Those that followed another in a run's message.",
+                traffic.joined[kind], {{"kind", MasterTraffic::kNames[kind]}});
+  }
 }
 
 void add_metrics(const Mirror::Totals& totals, service::Metrics& out) {

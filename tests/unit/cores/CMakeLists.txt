@@ -9,7 +9,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
   mirror_feeds_test.cc reachability_test.cc mirror_reads_test.cc runs_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
   several_drives_test.cc
-  crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
+  crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc owners_runs_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)

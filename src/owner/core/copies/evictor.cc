@@ -27,6 +27,7 @@ bool Evictor::poll(DiskTrouble disk) {
       ask_shard(*copy, disk);
     }
   }
+  batch_.send();
   // Not sooner: Space stops naming victims only when enough room is on its way.
   if (has_made_room) {
     copies_.sweep();
@@ -46,6 +47,7 @@ void Evictor::shed(WriteId value, DiskTrouble disk) {
   const Hold copy = copies_.is_only_in_memory(value) ? copies_.find(value) : Hold{};
   if (copy && !copy->pinned && !(disk.is_unread && copy->is_inherited)) {
     ask_shard(*copy, disk);
+    batch_.send();
     copies_.refresh(*copy);
   }
 }
@@ -68,8 +70,8 @@ void Evictor::ask_shard(Copy& victim, DiskTrouble disk) {
   if (hands_back) {
     handed_back_[value.id] = shard;
   }
-  links_.send_lazily(shard, protocol::Evict{value.key, value.id, policy.pack_last_use(victim.slot),
-                                            context_.self, is_cold, spares_others, hands_back});
+  batch_.add({value.key, value.id, policy.pack_last_use(victim.slot), context_.self, is_cold,
+              spares_others, hands_back});
 }
 
 // However one has ended, its record may name a predecessor again.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "owner/core/copies/copies.h"
+#include "owner/core/metadata/eviction_batch.h"
 
 namespace poolkv::owner {
 
@@ -42,6 +43,7 @@ class Evictor {
   Context& context_;
   MasterLinks& links_;
   Copies& copies_;
+  EvictionBatch batch_{context_, links_};
   std::set<WriteId> asked_;
   std::map<WriteId, GroupId> handed_back_;
   // An eviction rides with other traffic, unless its room is wanted before it is done.

@@ -114,6 +114,8 @@ class MasterLinks {
   void forget_wholeness(GroupId shard) { groups_[raw(shard)].has_been_whole = false; }
   bool is_every_value_readable() const;
   bool can_ask(GroupId shard) const;
+  // Whether the fleet, and the link to the shard's leader, have the format that runs need.
+  bool takes_runs(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
   // The same with or without a lease. Zero only if that link is down, or no leader is known.

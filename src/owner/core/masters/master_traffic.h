@@ -17,15 +17,17 @@ struct MasterTraffic {
                                                           "put",   "eviction", "other"};
 
   void count(LinkId link, const decltype(protocol::ShardRequest::body)& request) {
-    const Overloaded kind_of{
-        [](const protocol::Lookup& lookup) {
-          return !lookup.wants_grant ? kProbe : lookup.is_use ? kRead : kAudit;
+    const Overloaded count_keys{
+        [&](const protocol::Lookup& lookup) {
+          count(link, !lookup.wants_grant ? kProbe : lookup.is_use ? kRead : kAudit, 1);
         },
-        [](const protocol::Put&) { return kPut; },
-        [](const protocol::Evict&) { return kEviction; },
-        [](const auto&) { return kOther; },
+        [&](const protocol::Put&) { count(link, kPut, 1); },
+        [&](const protocol::PutRun& run) { count_run(link, kPut, run.blocks.size()); },
+        [&](const protocol::Evict&) { count(link, kEviction, 1); },
+        [&](const protocol::EvictRun& run) { count_run(link, kEviction, run.blocks.size()); },
+        [&](const auto&) { count(link, kOther, 1); },
     };
-    count(link, std::visit(kind_of, request), 1);
+    std::visit(count_keys, request);
   }
 
   void count(LinkId link, Kind kind, size_t keys) {
@@ -34,6 +36,11 @@ struct MasterTraffic {
         !std::ranges::count(calling, link)) {
       calling.push_back(link);
     }
+  }
+
+  void count_run(LinkId link, Kind kind, size_t blocks) {
+    count(link, kind, blocks);
+    joined[kind] += blocks - 1;
   }
 
   void count_frame(LinkId link) {
@@ -45,6 +52,7 @@ struct MasterTraffic {
   uint64_t call_frames = 0;     // Those that carry some of a worker's call, and not only upkeep.
   std::vector<LinkId> calling;  // Links whose next frames will.
   std::array<uint64_t, kKinds> requests{};  // To the shards' leaders.
+  std::array<uint64_t, kKinds> joined{};    // Those of them that followed another in a run.
 };
 
 }  // namespace poolkv::owner

@@ -1,14 +1,17 @@
 #include "owner/core/metadata/shard_writes.h"
 
 #include "base/sabotage.h"
+#include "protocol/runs.h"
 #include "protocol/timing.h"
 
 namespace poolkv::owner {
 
 namespace {
 
-// For each shard. The window bounds the master's queues, and the backlog this owner's.
-constexpr size_t kWindow = 64;
+// For each shard. The window bounds the master's queues, and the backlog this owner's. A message
+// takes this much of the window, and each further block of a run takes one.
+constexpr uint8_t kShareOfMessage = 16;
+constexpr size_t kWindow = size_t{64} * kShareOfMessage;
 constexpr size_t kBacklog = 32768;  // A long batch adds up to 2,048 at once.
 constexpr size_t kBacklogInAnOutage = 4096;
 constexpr Duration kLongestQueueing = 1s;  // Behind a full window; an outage does not count.
@@ -30,8 +33,20 @@ void ShardWrites::submit(const Digest& key, WriteId id, const Write& write, Done
     entry.write = write;
     entry.submitted = state_.now;
     shard.queued.insert(id);
-    send_queued(state_.shard_of(key));
+    if (std::holds_alternative<protocol::Put>(write)) {
+      send_at_flush(state_.shard_of(key));
+    } else {
+      send_queued(state_.shard_of(key));
+    }
   }
+}
+
+void ShardWrites::flush() {
+  for (const GroupId id : to_flush_) {
+    shards_[id].awaits_flush = false;
+    send_queued(id);
+  }
+  to_flush_.clear();
 }
 
 bool ShardWrites::withdraw(const Digest& key, WriteId id) {
@@ -50,7 +65,7 @@ bool ShardWrites::is_overloaded(const Digest& key) {
   const GroupId id = state_.shard_of(key);
   const Shard& shard = shards_[id];
   const bool is_falling_behind =
-      !shard.queued.empty() && shard.in_flight == kWindow &&
+      !shard.queued.empty() && shard.window_used >= kWindow &&
       state_.now -
               std::max(shard.serving_since, shard.undecided.at(*shard.queued.begin()).submitted) >
           kLongestQueueing;
@@ -83,17 +98,17 @@ void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
   const Entry entry = std::move(found->second);
   shard.undecided.erase(found);
   shard.queued.erase(decided.id);
-  shard.in_flight -= entry.in_flight ? 1 : 0;
-  send_queued(id);
+  shard.window_used -= entry.window_share;
+  send_at_flush(id);
   entry.done(entry.predates_reset ? protocol::WriteOutcome::kShardReset : decided.outcome);
 }
 
 void ShardWrites::on_cut_off(GroupId id) {
   abort_if_reset(id);
   Shard& shard = shards_[id];
-  shard.in_flight = 0;
+  shard.window_used = 0;
   for (auto& [write, entry] : shard.undecided) {
-    if (std::exchange(entry.in_flight, false)) {
+    if (std::exchange(entry.window_share, 0) > 0) {
       shard.queued.insert(write);
     }
   }
@@ -121,23 +136,54 @@ void ShardWrites::abort_if_reset(GroupId id) {
   }
 }
 
+void ShardWrites::send_at_flush(GroupId id) {
+  if (Shard& shard = shards_[id];
+      !shard.queued.empty() && !std::exchange(shard.awaits_flush, true)) {
+    to_flush_.push_back(id);
+  }
+}
+
 void ShardWrites::send_queued(GroupId id) {
   Shard& shard = shards_[id];
   // Only under a lease, so that without a quorum a write stays unsent and can be refused outright.
-  while (!shard.queued.empty() && shard.in_flight < kWindow && links_.can_ask(id)) {
-    Entry& entry = shard.undecided.at(shard.queued.extract(shard.queued.begin()).value());
-    entry.ever_sent = true;
-    entry.in_flight = true;
-    ++shard.in_flight;
-    std::visit(
-        [&](auto& write) {
-          if constexpr (requires { write.floor; }) {
-            write.floor = shard.undecided.lower_bound({state_.self, 0})->first.sequence;
-          }
-          links_.send_soon(id, write);
-        },
-        *entry.write);
+  while (!shard.queued.empty() && shard.window_used < kWindow && links_.can_ask(id)) {
+    const Write& first = take_queued(shard, kShareOfMessage);
+    protocol::PutRun run;
+    const auto joins = [&](const Write& write) {
+      const auto* put = std::get_if<protocol::Put>(&write);
+      return put != nullptr && join(run, *put);
+    };
+    if (!shard.queued.empty() && links_.takes_runs(id) && joins(first)) {
+      while (!shard.queued.empty() && joins(*shard.undecided.at(*shard.queued.begin()).write)) {
+        take_queued(shard, 1);
+      }
+    }
+    if (run.blocks.size() > 1) {
+      run.floor = floor_of(shard);
+      links_.send_soon(id, run);
+    } else {
+      const auto send_alone = [&](auto write) {
+        if constexpr (requires { write.floor; }) {
+          write.floor = floor_of(shard);
+        }
+        links_.send_soon(id, write);
+      };
+      std::visit(send_alone, first);
+    }
   }
+}
+
+const ShardWrites::Write& ShardWrites::take_queued(Shard& shard, uint8_t window_share) {
+  Entry& entry = shard.undecided.at(shard.queued.extract(shard.queued.begin()).value());
+  entry.ever_sent = true;
+  entry.window_share = window_share;
+  shard.window_used += window_share;
+  return *entry.write;
+}
+
+// For a shard that has a write of this owner's own.
+uint64_t ShardWrites::floor_of(const Shard& shard) const {
+  return shard.undecided.lower_bound({state_.self, 0})->first.sequence;
 }
 
 }  // namespace poolkv::owner

@@ -10,7 +10,7 @@
 namespace poolkv::owner {
 
 // Writes on their way through the shards' logs. Each is sent again in every epoch until it is
-// decided, and the shard applies it once.
+// decided, and the shard applies it once. Puts that wait together are sent in runs, if they can be.
 class ShardWrites {
  public:
   using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Disown,
@@ -22,8 +22,10 @@ class ShardWrites {
   // An id for a write of this key. It must be submitted or withdrawn.
   WriteId begin(const Digest& key);
   // `id` comes from `begin`, or is the other owner's write that an Abort is about. `done` is never
-  // called at once.
+  // called at once. A put waits for the next `flush`, so that its neighbours can join it.
   void submit(const Digest& key, WriteId id, const Write& write, Done done);
+  // Call it before each flush of the links.
+  void flush();
   // True if the write was never sent, and so never will happen. Otherwise it goes on to a decision,
   // which from the next epoch on is asked to go against it.
   [[nodiscard]] bool withdraw(const Digest& key, WriteId id);
@@ -49,25 +51,30 @@ class ShardWrites {
     Done done;
     Time submitted;
     bool ever_sent = false;
-    bool in_flight = false;
+    uint8_t window_share = 0;  // Zero unless it is in flight.
     bool predates_reset = false;
   };
 
   struct Shard {
     std::map<WriteId, Entry> undecided;
     std::set<WriteId> queued;
-    size_t in_flight = 0;
+    size_t window_used = 0;
+    bool awaits_flush = false;
     Time serving_since;
     protocol::Generation generation{};
   };
 
   bool is_shed(GroupId id) const;
   void abort_if_reset(GroupId id);
+  void send_at_flush(GroupId id);
   void send_queued(GroupId id);
+  static const Write& take_queued(Shard& shard, uint8_t window_share);
+  uint64_t floor_of(const Shard& shard) const;
 
   const LocalState& state_;
   MasterLinks& links_;
   absl::node_hash_map<GroupId, Shard> shards_;
+  std::vector<GroupId> to_flush_;
   uint64_t last_sequence_ = 0;
 };
 
