@@ -10,6 +10,7 @@ class Worker {
   struct Keys {
     std::vector<Digest> hot;   // Overwritten and deleted all the time, and sometimes pinned.
     std::vector<Digest> cold;  // Several times what the pools hold.
+    std::vector<std::vector<Digest>> chains;  // Of those keys. Empty unless chains are used.
 
     std::vector<Digest> all() const {
       std::vector<Digest> keys = hot;
@@ -83,6 +84,8 @@ class Worker {
               Duration began);
   void show_good_copies(const std::vector<Digest>& keys);
   std::vector<Oracle::Version> floors_of(const std::vector<Digest>& keys);
+
+  void use_a_chain(Duration timeout);  // chains.cc
 
   // clears.cc
   void in_namespace(protocol::NamespaceId id, Duration timeout, const Action& then);
