@@ -31,8 +31,8 @@ constexpr Duration kAwaitedGapPerCommand = 20us;
 Duration usual_gap_after(const Round& round) {
   // Tagged keys make few entries, but a round still costs its frames and syncs. So they count
   // nearly as if they were scattered.
-  const size_t if_scattered =
-      round.commands * round.led / std::max<size_t>(round.commands + round.led, 1);
+  const size_t blocks = round.commands + round.joined;
+  const size_t if_scattered = blocks * round.led / std::max<size_t>(blocks + round.led, 1);
   const size_t entries = std::max(round.proposers, if_scattered);
   const size_t charged = entries - std::min(entries, round.led / kShardsPerFreeEntry);
   return kGapPerEntry * static_cast<int64_t>(charged);

@@ -12,6 +12,7 @@ struct Round {
   size_t led = 0;  // Shards.
   size_t proposers = 0;
   size_t commands = 0;
+  size_t joined = 0;           // Blocks that followed another in a run, which is one command.
   bool is_unfinished = false;  // Some leader waits for consensus to make headway.
 };
 

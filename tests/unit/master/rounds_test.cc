@@ -15,6 +15,7 @@ class RoundsTest : public testing::Test {
       signal.raise();
       round.proposers = std::min(round.proposers + shards, round.led);
       round.commands += commands;
+      round.joined += joined_;
       if (pacer_.begin(now_)) {
         pacer_.end(std::exchange(round, {.led = 16}), is_crowded_, now_);
         ++rounds;
@@ -25,6 +26,7 @@ class RoundsTest : public testing::Test {
 
   Time now_ = Time() + 1h;
   bool is_crowded_ = false;
+  size_t joined_ = 0;
   RoundSignals signals_;
   RoundPacer pacer_{signals_};
 };
@@ -35,6 +37,11 @@ TEST_F(RoundsTest, ASmallFleetsWritesWaitForNoRound) {
 
 TEST_F(RoundsTest, AsManyEvictionsShareTheirRounds) {
   EXPECT_LT(rounds_for(signals_.hurried, 2ms, 24, 3), 200U);
+}
+
+TEST_F(RoundsTest, EvictionsInRunsShareThemToo) {
+  joined_ = 23;
+  EXPECT_LT(rounds_for(signals_.hurried, 2ms, 1, 1), 200U);
 }
 
 TEST_F(RoundsTest, SoDoALargeFleetsWrites) {
