@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 
 #include "base/check.h"
 #include "base/system.h"
@@ -102,6 +103,13 @@ std::shared_ptr<void> map_shared(size_t bytes) {
                       MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   POOLKV_CHECK(memory != MAP_FAILED);
   return {memory, [bytes](void* mapped) { munmap(mapped, bytes); }};
+}
+
+uint64_t resident_bytes(pid_t process) {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/" + std::to_string(process) + "/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * getpagesize();
 }
 
 void sleep_until(Time time) {

@@ -63,6 +63,9 @@ class SharedArray {
   size_t count_;
 };
 
+// Zero if the process is gone.
+uint64_t resident_bytes(pid_t process);
+
 void sleep_until(Time time);
 
 }  // namespace poolkv::bench
