@@ -21,16 +21,20 @@ inline void touch_pages(ByteSpan bytes) {
   }
 }
 
+inline constexpr size_t kHugePageBytes = 2 * kMiB;
+
+// For memory that is yet to be touched. It covers only the huge pages that lie wholly within.
+inline void prefer_huge_pages(void* begin, size_t bytes) {
+  if (std::align(kHugePageBytes, kHugePageBytes, begin, bytes) != nullptr) {
+    madvise(begin, bytes - bytes % kHugePageBytes, MADV_HUGEPAGE);
+  }
+}
+
 // For so many reserved items that are about to be filled in, since a fault for each small page
 // would take longer than that.
 template <class T>
 void prefer_huge_pages(std::vector<T>& items, size_t count) {
-  constexpr size_t kHugePage = 2 * kMiB;
-  void* begin = items.data();
-  size_t bytes = count * sizeof(T);
-  if (std::align(kHugePage, kHugePage, begin, bytes) != nullptr) {
-    madvise(begin, bytes - bytes % kHugePage, MADV_HUGEPAGE);
-  }
+  prefer_huge_pages(items.data(), count * sizeof(T));
 }
 
 }  // namespace poolkv

@@ -27,6 +27,8 @@ add_library(poolkv_master_core STATIC
   mirrors/mirror_plan.cc
   shard_state/copy_counts.cc
   shard_state/frozen_table.cc
+  shard_state/page_heap.cc
+  shard_state/record_layout.cc
   shard_state/record_page.cc
   shard_state/record_table.cc
   shard_leader/repair_targets.cc
@@ -60,6 +62,7 @@ add_library(poolkv_master_core STATIC
   shard_state/shard_state.cc
   shard_state/handover_table.cc
   shard_state/holder_changes.cc
+  shard_state/tombstone_ring.cc
   shard_state/tombstones.cc
   shard_state/dedup_table.cc
   shard_state/unapplied.cc

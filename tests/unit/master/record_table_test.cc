@@ -80,7 +80,7 @@ class Churn {
 std::vector<Bytes> read_out(
     FrozenTable& frozen, const std::function<void()>& between = [] {}) {
   std::vector<Bytes> pages;
-  while (const std::optional<SavedPage> page = frozen.next_page()) {
+  while (const std::optional<PackedPage> page = frozen.next_page()) {
     pages.push_back(encode(*page));
     between();
   }
@@ -119,11 +119,12 @@ TEST(RecordTable, IsReadFrozenWhileAnotherThreadChangesAndDestroysIt) {
 TEST(RecordTable, CopiesNoPageForAFrozenReader) {
   RecordTable table;
   table.put(record_for({1, 1}, 1));
+  table.put(record_for({2, 1}, 2));  // So that the page's layout has room for both sizes.
   const void* before = table.to_prefetch({1, 1}, 1).first;
   const auto frozen = table.freeze();
   table.put(record_for({1, 1}, 2));
   EXPECT_EQ(table.to_prefetch({1, 1}, 1).first, before);
-  EXPECT_EQ(frozen->next_page()->records.at(0).value.size, 1);
+  EXPECT_EQ(frozen->next_page()->records().at(0).value.size, 1);
 }
 
 TEST(RecordPage, IsOversizedOnceManyRecordsHaveGone) {
@@ -131,7 +132,7 @@ TEST(RecordPage, IsOversizedOnceManyRecordsHaveGone) {
   const auto page = RecordPage::make(records, {});
   page->erase(0);
   EXPECT_FALSE(page->is_oversized());
-  while (page->records().size() > 40) {
+  while (page->size() > 40) {
     page->erase(0);
   }
   EXPECT_TRUE(page->is_oversized());

@@ -6,6 +6,14 @@ namespace poolkv::master {
 using protocol::named;
 using protocol::Record;
 
+void ShardState::set_roster(Roster roster) {
+  roster_ = std::move(roster);
+  absl::flat_hash_set<uint32_t> machines;
+  owners_share_a_machine_ = !std::ranges::all_of(roster_.entries, [&](const Roster::Entry& entry) {
+    return machines.insert(entry.machine).second;
+  });
+}
+
 void ShardState::prefetch_copies(const Digest& key, const protocol::Holders& holders,
                                  int step) const {
   for (const Incarnation holder : named(holders)) {
@@ -47,7 +55,7 @@ void ShardState::count_copies(const Record& record, int change) {
   lacking_second_crc_ += record.value.lacks_second_crc() ? change : 0;
   namespaces_.count(record, records_.is_cleared(record), change);
   for (const Incarnation holder : named(record.holders)) {
-    if (change > 0 && roster_.is_doubled(record.holders, holder)) {
+    if (change > 0 && owners_share_a_machine_ && roster_.is_doubled(record.holders, holder)) {
       doubled_.insert(record.value.key);
     }
     if (record.pinned) {

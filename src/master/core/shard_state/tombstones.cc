@@ -36,11 +36,7 @@ void ShardState::carry_out(const Sweep& sweep, Effect& effect) {
 }
 
 void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
-  LogIndex settled = settled_;
-  while (!tombstones_.empty() && tombstones_.front().index <= settle.tombstones) {
-    settled = tombstones_.front().index;
-    tombstones_.pop_front();
-  }
+  const LogIndex settled = std::max(settled_, tombstones_.settle_through(settle.tombstones));
   std::atomic_ref(settled_).store(settled, std::memory_order_release);
   if (unsettled_fence_ <= settle.fences) {
     unsettled_fence_ = LogIndex{};
@@ -50,25 +46,8 @@ void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
 void ShardState::carry_out(const SettleKey& settle, Effect& effect) {
   effect.key = settle.key;
   if (const auto record = records_.find(settle.key); record && record->value.id == settle.value) {
-    last_tombstones_[stripe_of(settle.key)].erase(settle.key);
+    tombstones_.settle_key(settle.key);
   }
-}
-
-void ShardState::add_tombstone(const Tombstone& tombstone) {
-  tombstones_.push_back(tombstone);
-  auto& stripe = last_tombstones_[stripe_of(tombstone.key)];
-  // Just before it would grow. If that frees too little, it does grow, and is not swept in vain.
-  if (stripe.size() * 4 > stripe.capacity() * 3) {
-    absl::erase_if(stripe, [&](const auto& last) { return last.second <= settled_; });
-    stripe.reserve(2 * stripe.size());
-  }
-  stripe[tombstone.key] = tombstone.index;
-}
-
-bool ShardState::has_tombstone(const Digest& key) const {
-  const auto& stripe = last_tombstones_[stripe_of(key)];
-  const auto last = stripe.find(key);
-  return last != stripe.end() && !is_settled(last->second);
 }
 
 bool ShardState::is_settled(LogIndex index) const {
