@@ -31,6 +31,7 @@ class Masters {
   // The names of those that lead most. They must be a minority.
   Result<std::vector<std::string>> busiest(size_t count) const;
   void kill(const std::vector<std::string>& names);
+  Result<> restart();  // Kills all of them, and returns once every shard is led again.
   // As an operator would: starts a master on an empty disk for each that is lost, adds it, and
   // removes the lost one. Returns once every shard has moved.
   Result<> replace(const std::vector<std::string>& lost);
