@@ -21,11 +21,7 @@ constexpr uint32_t kMostOwners = 10'000;
 
 // As a writer does.
 void apply_pass(ShardState& state, LogIndex index, std::span<const ShardCommand> commands) {
-  for (int step = 0; step < ShardState::kPrefetchSteps; ++step) {
-    for (const ShardCommand& command : commands) {
-      state.prefetch(command, step);
-    }
-  }
+  state.prefetch(commands);
   for (const ShardCommand& command : commands) {
     state.apply(index, command);
   }

@@ -28,6 +28,7 @@ add_library(poolkv_master_core STATIC
   shard_state/copy_counts.cc
   shard_state/frozen_table.cc
   shard_state/page_heap.cc
+  shard_state/prefetching.cc
   shard_state/record_layout.cc
   shard_state/record_page.cc
   shard_state/record_table.cc

@@ -31,8 +31,11 @@ const Roster::Entry* Roster::find(Incarnation owner) const {
   const size_t last = entries.size() - 1;
   const size_t from = last - std::min<size_t>(last, raw(entries.back().incarnation) - raw(owner));
   const size_t to = std::min<size_t>(last, raw(owner) - raw(entries.front().incarnation));
-  const Entry* found =
-      std::ranges::lower_bound(&entries[from], &entries[to], owner, {}, &Entry::incarnation);
+  // Owners come in no order, so a search that branched would mispredict at every other step.
+  const Entry* found = &entries[from];
+  for (size_t count = to - from + 1; count > 1; count -= count / 2) {
+    found += found[count / 2].incarnation <= owner ? count / 2 : 0;
+  }
   return found->incarnation == owner ? found : nullptr;
 }
 

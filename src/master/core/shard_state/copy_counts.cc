@@ -14,17 +14,6 @@ void ShardState::set_roster(Roster roster) {
   });
 }
 
-void ShardState::prefetch_copies(const Digest& key, const protocol::Holders& holders,
-                                 int step) const {
-  for (const Incarnation holder : named(holders)) {
-    if (step == 0) {
-      copies_.prefetch(holder);
-      roster_.prefetch(holder);
-    }
-    holdings_.prefetch(holder, key, step);
-  }
-}
-
 uint64_t ShardState::missing_copies() const {
   uint64_t away = 0;
   for (const auto& [owner, count] : copies_) {

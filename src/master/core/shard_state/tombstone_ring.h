@@ -57,8 +57,8 @@ class TombstoneRing {
   // Both sizes are powers of two.
   std::vector<Entry> entries_ = std::vector<Entry>(64);
   std::vector<Position> newest_ = std::vector<Position>(kStripes);  // By bucket.
-  mutable Position first_ = 1;  // Readers load it while it rises.
-  Position end_ = 1;
+  mutable Position first_ = 1;                 // Readers load it while it rises.
+  alignas(kCacheLineBytes) Position end_ = 1;  // Apart from what readers need.
 };
 
 }  // namespace poolkv::master
