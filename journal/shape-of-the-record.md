@@ -29,6 +29,9 @@ None but the last was built. The figures are those of a rough trial of runs.
 
 ## What it costs
 
+The masters' table came to group nothing: [it packs each record](table-of-runs.md), which is as small. So of this shape only
+the ids and the messages remain, and a repair costs no memory. This is what had been expected:
+
 The repair of a lost owner turns its runs into lone records, which take twice the memory until they are evicted. With 600
 hosts that is a three-hundredth of the keys.
 
