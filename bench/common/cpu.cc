@@ -117,7 +117,7 @@ std::vector<unsigned> list_cores() {
   return cores;
 }
 
-static void confine(pid_t thread, std::span<const unsigned> cores) {
+void confine_thread(pid_t thread, std::span<const unsigned> cores) {
   cpu_set_t set{};
   for (const unsigned core : cores) {
     CPU_SET(core, &set);
@@ -126,12 +126,12 @@ static void confine(pid_t thread, std::span<const unsigned> cores) {
 }
 
 void confine_this_thread(std::span<const unsigned> cores) {
-  confine(0, cores);
+  confine_thread(0, cores);
 }
 
 void confine_process(pid_t process, std::span<const unsigned> cores) {
   for (const ThreadTime& thread : thread_times(process)) {
-    confine(thread.id, cores);
+    confine_thread(thread.id, cores);
   }
 }
 

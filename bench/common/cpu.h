@@ -59,6 +59,7 @@ std::vector<ThreadTime> thread_times(pid_t process);
 std::vector<unsigned> list_cores();
 // Keeps it on these cores, with the threads and processes that it starts.
 void confine_this_thread(std::span<const unsigned> cores);
+void confine_thread(pid_t thread, std::span<const unsigned> cores);
 // The same for all threads of a process that runs.
 void confine_process(pid_t process, std::span<const unsigned> cores);
 
