@@ -142,6 +142,12 @@ def _state_of(pid: int) -> str:
     return (_stat_of(pid) or ["Z"])[0]
 
 
+def _count_threads(pid: int) -> int:
+    with suppress(FileNotFoundError, ProcessLookupError):  # It has been reaped meanwhile.
+        return len(os.listdir(f"/proc/{pid}/task"))
+    return 0
+
+
 def _birth_of(pid: int) -> str | None:
     """On a busy machine, a number that is given up is another process's within seconds."""
     return stat[19] if (stat := _stat_of(pid)) else None
@@ -244,11 +250,10 @@ class Node:
         if self._killed:
             return  # By now its number may be another process's.
         # The main thread is a zombie before the others have closed the process's sockets.
-        threads = Path(f"/proc/{self.pid}/task")
         wait_until(
             lambda: (
                 not self._has_its_number()
-                or (not self.is_running() and len(list(threads.glob("*"))) <= 1)
+                or (not self.is_running() and _count_threads(self.pid) <= 1)
             ),
             f"{self.name} has ended",
         )

@@ -39,7 +39,7 @@ def private_network() -> Iterator[None]:
             assert _libc.setns(former.fileno(), _CLONE_NEWNET) == 0
 
 
-def _require_private_network() -> None:
+def require_private_network() -> None:
     here, outside = (os.readlink(f"/proc/{who}/ns/net") for who in ("thread-self", os.getppid()))
     assert here != outside, "disturb only a private network"
 
@@ -47,7 +47,7 @@ def _require_private_network() -> None:
 @contextmanager
 def dropping(*rules: str) -> Iterator[None]:
     """Drops the packets that match these rules of nftables."""
-    _require_private_network()
+    require_private_network()
     table = f"inet cut_{os.urandom(4).hex()}"
     chain = "\n".join(["type filter hook input priority 0;", *(f"{rule} drop" for rule in rules)])
     _configure("nft", "-f", "-", script=f"table {table} {{ chain input {{\n{chain}\n}}\n}}\n")
@@ -66,7 +66,7 @@ def between(one: str, other: str) -> tuple[str, str]:
 @contextmanager
 def throttled(rate: str) -> Iterator[None]:
     """All of the private network's traffic shares this rate, as tc writes it."""
-    _require_private_network()
+    require_private_network()
     _configure("tc", *f"qdisc add dev lo root tbf rate {rate} burst 256k latency 20ms".split())
     try:
         yield
@@ -77,7 +77,7 @@ def throttled(rate: str) -> Iterator[None]:
 @contextmanager
 def throttled_toward(address: str, rate: str, end: str = "dst") -> Iterator[None]:
     """What goes to this host, or comes from it if it is the `src`, shares a short queue's rate."""
-    _require_private_network()
+    require_private_network()
     host = address.partition(":")[0]
     script = f"""
         qdisc add dev lo root handle 1: htb
@@ -95,10 +95,10 @@ def throttled_toward(address: str, rate: str, end: str = "dst") -> Iterator[None
 
 def send_packets_singly() -> None:
     """So that a rule sees each as it would be on a wire, and not many as one."""
-    _require_private_network()
+    require_private_network()
     _configure("ip", "link", "set", "lo", "gso_max_segs", "1")
 
 
 def add_address(host: str) -> None:
-    _require_private_network()
+    require_private_network()
     _configure("ip", "address", "add", host, "dev", "lo")

@@ -46,6 +46,14 @@ groups:
         annotations:
           summary: "{{ $value }} owners get no answer from a live owner's data port."
 
+      - alert: PoolkvCardsDead
+        expr: >-
+          count by (fleet) ((poolkv_transfer_card_up == 0) * on (job, instance) group_left (fleet) poolkv_fleet_info)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} network cards have no carrier, or reach no peer."
+
       - alert: PoolkvNodesOfAnotherFleet
         expr: >-
           max by (fleet) (poolkv_master_stray_owners * on (job, instance) group_left (fleet) poolkv_fleet_info) > 0

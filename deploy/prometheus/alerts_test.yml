@@ -105,6 +105,19 @@ tests:
   - interval: 15s
     input_series:
       - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
+      - {series: 'poolkv_transfer_card_up{instance="a",card="eth1"}', values: 1 0 1x7 0x30}
+      - {series: 'poolkv_transfer_card_up{instance="a",card="eth2"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: PoolkvCardsDead}
+      - eval_time: 9m
+        alertname: PoolkvCardsDead
+        exp_alerts:
+          - exp_labels: {severity: ticket, fleet: f}
+            exp_annotations:
+              summary: 1 network cards have no carrier, or reach no peer.
+  - interval: 15s
+    input_series:
+      - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
       - {series: 'poolkv_master_stray_owners{instance="a"}', values: 0 9 0x28}
       - {series: 'poolkv_owner_foreign_masters{instance="a"}', values: 0x8 1x20}
     alert_rule_test:

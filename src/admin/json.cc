@@ -76,6 +76,8 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"zone", *identity.zone},
           {"cache_only", *identity.is_cache_only},
           {"address", identity.address},
+          {"cards", *identity.cards},
+          {"dead_cards", protocol::dead_cards(identity, report)},
           {"pool_bytes", identity.pool_bytes},
           {"saved_bytes", report.saved_bytes},
           {"pinned_bytes", report.pinned_bytes},

@@ -273,6 +273,19 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
             found);
 }
 
+void check_cards(const FleetStatus& status, Problems& found) {
+  std::vector<std::string> dead;
+  for (const OwnerStatus& owner : status.owners) {
+    for (const std::string& card : dead_cards(owner.member.identity, owner.report)) {
+      if (is_present(owner)) {
+        dead.push_back(fmt::format("{} of {}", card, owner.member.identity.name));
+      }
+    }
+  }
+  name_some("cards that reach no peer (check the cable, the switch, firewalls and rp_filter)", dead,
+            found);
+}
+
 }  // namespace
 
 std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
@@ -292,6 +305,7 @@ std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
   if (root_has_leader) {
     check_reports(*this, proof_within, found);
     check_data_ports(*this, found);
+    check_cards(*this, found);
   }
   if (under_replicated > 0) {
     found.push_back(fmt::format("{} values are short of copies", under_replicated));

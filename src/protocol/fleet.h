@@ -82,6 +82,8 @@ inline uint64_t nonce_of(std::string_view name, const RunSecret& secret) {
   return digest_of(name, secret).low;
 }
 
+inline constexpr size_t kMostCards = 16;
+
 // What an owner says of itself when it registers.
 struct OwnerIdentity {
   std::string name;
@@ -95,6 +97,8 @@ struct OwnerIdentity {
   // has named: see master/core/membership/machines.h.
   HintSince<Format::k13, uint64_t> kernel;
   HintSince<Format::k13, bool> is_machine_named;
+  // Each card's "IP:PORT" for values, or the name of one that had no address. It may be empty.
+  HintSince<Format::k13, std::vector<std::string>> cards;
 };
 
 // Only the synthetic owners of `poolkv-bench control` have none. Other owners leave them alone.
@@ -176,7 +180,19 @@ struct OwnerReport {
   // Workers' requests to match or read, and those of them that waited for a master's answer.
   HintSince<Format::k13, uint64_t> reads;
   HintSince<Format::k13, uint64_t> reads_by_masters;
+  HintSince<Format::k13, std::vector<uint8_t>> dead_cards;  // Places in its identity's `cards`.
 };
+
+inline std::vector<std::string> dead_cards(const OwnerIdentity& identity,
+                                           const OwnerReport& report) {
+  std::vector<std::string> dead;
+  for (const uint8_t place : *report.dead_cards) {
+    if (place < identity.cards->size()) {
+      dead.push_back((*identity.cards)[place]);
+    }
+  }
+  return dead;
+}
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
 // fleet only now and then, unless there is news.

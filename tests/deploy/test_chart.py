@@ -51,6 +51,7 @@ def add_credentials(api, namespace, folder, *roles):
         ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,845.
         ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
         ("owners.dataCipher=gcm", "dataCipher"),
+        ("owners.cards={eth1}", "only with owners.hostNetwork"),
         ("owners.socketFolder=/run", "such as /run/poolkv"),
         ("owners.disk.size=1TB", "owners.disk.size is 1TB"),
         ("owners.disk.size=1Ti,owners.disk.folder=/mnt", "such as /mnt/ssd/poolkv"),
@@ -178,6 +179,12 @@ def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api)
 
 def test_the_workflow_is_well_formed():
     shell(TOOLS / "actionlint", *ROOT.glob(".github/workflows/*.yml"))
+
+
+def test_owners_are_given_their_cards(api):
+    assert "--cards" not in json.dumps(render(api))
+    chosen = render(api, "--set=owners.cards={eth1,eth2},owners.hostNetwork=true")
+    assert "--cards=eth1,eth2" in json.dumps(chosen)
 
 
 def test_owners_keep_values_in_tls_only_if_that_is_chosen(api):

@@ -8,9 +8,9 @@ from dataclasses import dataclass, field, replace
 
 from faults import hasty_chains, relief, shelves
 from faults.direct import await_direct_reads
+from faults.inject import card_faults, kept_pools, procedures, slips, upgrades, wrecks
 from faults.inject import disk_faults as disk
 from faults.inject import drive_faults as drive
-from faults.inject import kept_pools, procedures, slips, upgrades, wrecks
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
 from faults.inject import owner_disk_faults as tier
@@ -466,12 +466,31 @@ def hasty_restores(rig: Rig, seconds: float) -> None:
         hasty_chains.run_round(rig)
 
 
-def direct_reads(rig: Rig, seconds: float) -> None:
-    faults = [process.stop_worker, process.kill_worker, process.stop_owner, process.kill_machine]
-    faults += [process.remove_living_owner, network.isolate_owner, process.stop_leader]
+def stock_for_restorers(rig: Rig) -> None:
     for key in COLD[:RESTORED_KEYS]:
         size = rig.random.choices(RESTORED_BLOCKS, [20, 1])[0]
         rig.random.choice(rig.stores).put([key], [fresh_value(size)])
+
+
+def dead_cards(rig: Rig, seconds: float) -> None:
+    stock_for_restorers(rig)
+    for _ in rounds(rig, seconds):
+        for fault in card_faults.FAULTS:
+            with rig.inject(fault):
+                rig.pause(0.5, 2)
+                rig.await_service(avoiding=[])
+                await_direct_reads(rig)
+            rig.await_recovery()
+
+
+def card_storm(rig: Rig, seconds: float) -> None:
+    storm(rig, seconds, FAULTS + 8 * card_faults.FAULTS)
+
+
+def direct_reads(rig: Rig, seconds: float) -> None:
+    faults = [process.stop_worker, process.kill_worker, process.stop_owner, process.kill_machine]
+    faults += [process.remove_living_owner, network.isolate_owner, process.stop_leader]
+    stock_for_restorers(rig)
     for _ in rounds(rig, seconds):
         for fault in faults:
             with rig.inject(fault) as victims:
@@ -692,6 +711,8 @@ SCENARIOS = {
     ),
     "direct-reads": Scenario(direct_reads, crews=RESTORERS),
     "plain-direct-reads": Scenario(direct_reads, PLAIN, RESTORERS),
+    "cards": Scenario(dead_cards, Shape(cards=3), (*RESTORERS, Crew(threads=1))),
+    "card-storm": Scenario(card_storm, Shape(cards=3), (*RESTORERS, Crew(threads=1))),
     "hasty-chains": Scenario(
         hasty_restores,
         Shape(owners=4, pool="256MiB"),

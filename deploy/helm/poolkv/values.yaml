@@ -62,6 +62,9 @@ owners:
   # 7200 and 9200 on every node. Turn it on if the pods' network is slower than the nodes'. See
   # journal/installing.md.
   hostNetwork: false
+  # The nodes' interfaces to spread values over, such as [eth1, eth2]. A restore then gets the rate of
+  # all. Empty, since only you know their names. It needs hostNetwork. See journal/several-cards.md.
+  cards: []
   hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
   keepPools: true            # A keeper on each node holds the pool while its owner's pod is replaced.
   drainSeconds: 60           # How long an owner that is stopped may move its values away.

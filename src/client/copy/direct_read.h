@@ -21,6 +21,7 @@ class DirectRead {
   ~DirectRead();
 
   std::span<Value> values() { return values_; }  // In order of position.
+  size_t cards() const { return *loan_.cards; }
   size_t links() const { return sockets_.size(); }
   // Different links may be drained at once.
   void drain(size_t link, CopyThreads::Permit& permit);

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstddef>
@@ -40,7 +41,7 @@ bool is_misleading_ip(const std::string& host) {
   return inet_pton(AF_INET, unpadded.c_str(), &meant) != 1 || meant.s_addr != parsed.s_addr;
 }
 
-Result<Address> look_up(std::string_view text, int flags) {
+Result<std::vector<Address>> look_up(std::string_view text, int flags) {
   const auto parts = split_address(text);
   if (!parts) {
     return parts.error();
@@ -53,15 +54,19 @@ Result<Address> look_up(std::string_view text, int flags) {
     return Error{may_pass ? ErrorCode::kRetry : ErrorCode::kSystem,
                  "cannot resolve '" + parts->host + "': " + gai_strerror(error)};
   }
-  // Listener and dialer must pick alike when a name has both kinds of address.
-  const addrinfo* chosen = found;
-  while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) {
-    chosen = chosen->ai_next;
+  std::vector<Address> addresses;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    addresses.push_back({.size = one->ai_addrlen});
+    std::memcpy(&addresses.back().storage, one->ai_addr, one->ai_addrlen);
   }
-  Address address{.size = chosen->ai_addrlen};
-  std::memcpy(&address.storage, chosen->ai_addr, chosen->ai_addrlen);
   freeaddrinfo(found);
-  return address;
+  // A listener takes the first, so a dialer should begin with the same kind.
+  std::ranges::stable_partition(addresses, is_v4);
+  return addresses;
+}
+
+Result<Address> first_of(const Result<std::vector<Address>>& found) {
+  return found ? Result<Address>(found->front()) : found.error();
 }
 
 }  // namespace
@@ -134,11 +139,15 @@ Result<HostAndPort> split_typed_address(std::string_view text) {
 }
 
 Result<Address> parse_address(std::string_view text) {
-  return look_up(text, AI_NUMERICHOST);
+  return first_of(look_up(text, AI_NUMERICHOST));
+}
+
+Result<std::vector<Address>> resolve_addresses(std::string_view text) {
+  return look_up(text, 0);
 }
 
 Result<Address> resolve_address(std::string_view text) {
-  return look_up(text, 0);
+  return first_of(resolve_addresses(text));
 }
 
 }  // namespace poolkv::net

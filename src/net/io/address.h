@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace poolkv::net {
 
@@ -45,7 +46,8 @@ Result<HostAndPort> split_address(std::string_view text);
 // be among those that the masters have stored.
 Result<HostAndPort> split_typed_address(std::string_view text);
 Result<Address> parse_address(std::string_view text);  // Numeric hosts only. Never blocks.
-// May wait for a name server. The error is kRetry if none answered.
-Result<Address> resolve_address(std::string_view text);
+// These may wait for a name server. The error is kRetry if none answered.
+Result<std::vector<Address>> resolve_addresses(std::string_view text);  // At least one. IPv4 first.
+Result<Address> resolve_address(std::string_view text);                 // The first of those.
 
 }  // namespace poolkv::net

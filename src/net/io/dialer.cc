@@ -35,7 +35,16 @@ bool Dialer::ended(const std::string& address, const std::string& reason) {
   // Spread out, or a whole fleet would come back to a restarted master at the same instant.
   target.due = now + target.pause / 2 + Duration(random_.below(target.pause.count() / 2));
   timer_.ring_by(target.due);
+  if (target.has_untried) {
+    return false;  // A tool would take it for the name's last word.
+  }
   return std::exchange(target.last_reason, reason) != reason && wants(address);
+}
+
+void Dialer::note_connected(const std::string& address) {
+  Target& target = targets_.at(address);
+  target.tried.pop_back();
+  target.has_untried = false;
 }
 
 void Dialer::dial_those_due() {
@@ -52,14 +61,29 @@ void Dialer::dial_those_due() {
 }
 
 void Dialer::dial(const std::string& address, Target& target, Time now) {
-  const std::optional<Result<Address>> found = target.name.address(now);
+  const std::optional<FollowedName::Answer> found = target.name.addresses(now);
   if (!found) {
     target.due = now + kLookupPollInterval;
     return;
   }
   target.due = Time::max();
   target.started = now;
-  handler_(address, *found ? start_connect(**found, target.packets) : found->error());
+  if (!*found) {
+    target.has_untried = false;
+    handler_(address, found->error());
+    return;
+  }
+  // By address and not by place, since a name server may shuffle them.
+  const auto is_untried = [&](const Address& one) {
+    return std::ranges::count(target.tried, one.endpoint()) == 0;
+  };
+  if (std::ranges::none_of(**found, is_untried)) {
+    target.tried.clear();
+  }
+  const Address next = *std::ranges::find_if(**found, is_untried);
+  target.tried.push_back(next.endpoint());
+  target.has_untried = std::ranges::any_of(**found, is_untried);
+  handler_(address, start_connect(next, target.packets));
 }
 
 }  // namespace poolkv::net

@@ -10,7 +10,8 @@
 
 namespace poolkv::net {
 
-// Keeps connecting to a set of addresses, with a short pause that grows while they fail.
+// Keeps connecting to a set of addresses, with a short pause that grows while they fail. A name
+// may have several, and they take turns.
 class Dialer {
  public:
   // Gets a socket from `start_connect`, or why there is none. Either way it must call `ended`
@@ -22,8 +23,11 @@ class Dialer {
   void set_addresses(const std::vector<std::string>& addresses);
   bool wants(const std::string& address) const { return wanted_.contains(address); }
 
-  // True if this is news, and not the same trouble as the last time.
+  // True if this is news, and not the same trouble as the last time. A failure to connect is
+  // none while the name has further addresses.
   bool ended(const std::string& address, const std::string& reason);
+  // Before `ended`, if the other host has answered. The same address is then tried first.
+  void note_connected(const std::string& address);
   // For the next connections to an address that has yet to be `ended`.
   void set_packets(const std::string& address, PacketSize size) {
     targets_.at(address).packets = size;
@@ -37,6 +41,8 @@ class Dialer {
     Duration pause{};
     std::string last_reason;
     PacketSize packets = PacketSize::kLargest;
+    std::vector<Endpoint> tried;  // Its addresses that have had their turn in this round.
+    bool has_untried = false;
   };
 
   void dial_those_due();

@@ -15,22 +15,23 @@ class FollowedName {
   // Every node of a fleet dials a master that is down, and all ask the same name servers.
   static constexpr Duration kLookupInterval = 1s;
 
-  using Resolver = std::function<Result<Address>(std::string_view)>;
+  using Answer = Result<std::vector<Address>>;
+  using Resolver = std::function<Answer(std::string_view)>;
 
-  explicit FollowedName(std::string name, Resolver resolver = resolve_address);
+  explicit FollowedName(std::string name, Resolver resolver = resolve_addresses);
 
   // The name server's last answer, which outlasts an outage of that server; nothing before its
   // first. Asks again if that answer is old, but never waits.
-  std::optional<Result<Address>> address(Time now);
+  std::optional<Answer> addresses(Time now);
 
  private:
   void start_lookup();
 
   const std::string name_;
   const Resolver resolver_;
-  std::optional<Result<Address>> answer_;
+  std::optional<Answer> answer_;
   Time next_lookup_ = Time::min();
-  std::future<Result<Address>> lookup_;
+  std::future<Answer> lookup_;
 };
 
 }  // namespace poolkv::net

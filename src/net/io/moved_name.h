@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "net/io/followed_name.h"
 
 namespace poolkv::net {
@@ -11,9 +13,9 @@ class MovedName {
       : name_(std::move(name)), connected_(connected.endpoint()) {}
 
   std::optional<std::string> new_address(Time now) {
-    const std::optional<Result<Address>> found = name_.address(now);
-    if (found && *found && (*found)->endpoint() != connected_) {
-      new_address_ = (*found)->text();
+    const std::optional<FollowedName::Answer> found = name_.addresses(now);
+    if (found && *found && std::ranges::count(**found, connected_, &Address::endpoint) == 0) {
+      new_address_ = (*found)->front().text();
       until_ = now + kRemembered;
     }
     return now < until_ ? std::optional(new_address_) : std::nullopt;

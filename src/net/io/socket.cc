@@ -11,6 +11,8 @@
 #include <cerrno>
 #include <optional>
 
+#include "base/bytes.h"
+
 namespace poolkv::net {
 namespace {
 
@@ -31,19 +33,34 @@ Fd open_socket(const Address& address) {
   return fd;
 }
 
-bool bind_source(const Fd& fd, const Address& destination) {
-  if (!source || source->storage.ss_family != destination.storage.ss_family ||
-      source->is_loopback() != destination.is_loopback()) {
-    return true;
-  }
+bool bind_host(const Fd& fd, const Address& own) {
   const int on = 1;
   setsockopt(fd.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
-  return bind(fd.get(), source->get(), source->size) == 0;
+  return bind(fd.get(), own.with_port(0).get(), own.size) == 0;
+}
+
+// It needs no privilege since Linux 5.7.
+bool bind_device(const Fd& fd, const std::string& device) {
+  return device.empty() ||
+         setsockopt(fd.get(), SOL_SOCKET, SO_BINDTODEVICE, device.data(), device.size()) == 0;
+}
+
+bool begin_connecting(const Fd& fd, const Address& address) {
+  return connect(fd.get(), address.get(), address.size) == 0 || errno == EINPROGRESS;
 }
 
 bool begin_attempt(const Fd& fd, const Address& address) {
-  return bind_source(fd, address) &&
-         (connect(fd.get(), address.get(), address.size) == 0 || errno == EINPROGRESS);
+  const bool has_source = source && source->storage.ss_family == address.storage.ss_family &&
+                          source->is_loopback() == address.is_loopback();
+  return (!has_source || bind_host(fd, *source)) && begin_connecting(fd, address);
+}
+
+bool begin_listening(const Fd& fd, const Address& address) {
+  return bind(fd.get(), address.get(), address.size) == 0 && listen(fd.get(), SOMAXCONN) == 0;
+}
+
+void share_port(int socket, int shares) {
+  setsockopt(socket, SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
 }
 
 int pending_error(int socket) {
@@ -51,6 +68,22 @@ int pending_error(int socket) {
   socklen_t size = sizeof error;
   getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
   return error;
+}
+
+// Zero if it has connected, or has had no answer.
+int try_connecting(const Address& address, Duration patience) {
+  const Fd socket = open_socket(address);
+  if (!socket || !begin_attempt(socket, address)) {
+    return errno;
+  }
+  pollfd attempt{.fd = socket.get(), .events = POLLOUT};
+  poll(&attempt, 1, static_cast<int>(patience / 1ms));
+  return pending_error(socket.get());
+}
+
+// This machine has no way to that network at all.
+bool is_out_of_reach(int error) {
+  return error == ENETUNREACH || error == EADDRNOTAVAIL || error == EAFNOSUPPORT;
 }
 
 Error connect_error() {
@@ -65,7 +98,7 @@ Error connect_error() {
 Result<Fd> listen_on(const Address& address) {
   const std::string what = "cannot listen on " + address.text();
   Fd fd = open_socket(address);
-  if (fd && bind(fd.get(), address.get(), address.size) == 0 && listen(fd.get(), SOMAXCONN) == 0) {
+  if (fd && begin_listening(fd, address)) {
     return fd;
   }
   const bool in_use = errno == EADDRINUSE;
@@ -73,6 +106,30 @@ Result<Fd> listen_on(const Address& address) {
   error.message += in_use ? "; stop the program that has this port, or choose another"
                           : "; choose an address of this machine";
   return error;
+}
+
+// `listener` shares its port only for this moment, so a second daemon is still refused.
+Result<Fd> listen_beside(int listener, const Address& address, const std::string& device) {
+  Fd fd = open_socket(address);
+  share_port(listener, 1);
+  share_port(fd.get(), 1);
+  const bool listens = fd && bind_device(fd, device) && begin_listening(fd, address);
+  Error error = errno_error("cannot listen on " + address.text() + " by " + device);
+  error.message += errno == EPERM ? "; before Linux 5.7 that needs CAP_NET_RAW" : "";
+  share_port(listener, 0);
+  if (!listens) {
+    return error;
+  }
+  return fd;
+}
+
+Result<Fd> start_connect_from(const Address& own, const std::string& device,
+                              const Address& address) {
+  Fd fd = open_socket(address);
+  if (!fd || !bind_device(fd, device) || !bind_host(fd, own) || !begin_connecting(fd, address)) {
+    return errno_error("cannot connect to " + address.text());
+  }
+  return fd;
 }
 
 Result<Fd> start_connect(const Address& address, PacketSize packets) {
@@ -96,17 +153,19 @@ Result<> connect_result(int socket) {
 }
 
 bool is_deserted(std::string_view address, Duration patience) {
-  const Result<Address> found = resolve_address(address);
+  const Result<std::vector<Address>> found = resolve_addresses(address);
   if (!found) {
     return found.error().code != ErrorCode::kRetry;
   }
-  const Fd socket = open_socket(*found);
-  if (!socket || !begin_attempt(socket, *found)) {
-    return errno == ECONNREFUSED;
+  bool is_refused = false;
+  for (const Address& one : *found) {
+    const int error = try_connecting(one, patience);
+    if (error != ECONNREFUSED && !(found->size() > 1 && is_out_of_reach(error))) {
+      return false;
+    }
+    is_refused |= error == ECONNREFUSED;
   }
-  pollfd attempt{.fd = socket.get(), .events = POLLOUT};
-  poll(&attempt, 1, static_cast<int>(patience / 1ms));
-  return pending_error(socket.get()) == ECONNREFUSED;
+  return is_refused;
 }
 
 void connect_from(const Address& address) {
@@ -162,6 +221,22 @@ bool is_resending(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits > 0;
+}
+
+Traffic traffic_of(int socket) {
+  constexpr uint8_t kSynSent = 2;  // Its header clashes with the one that has `tcp_info`.
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return {};
+  }
+  if (info.tcpi_state == kSynSent) {
+    return {.awaits_acknowledgement = true};
+  }
+  // Without a route, bytes stay unsent.
+  return {info.tcpi_unacked > 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= kKiB),
+          std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
+          std::chrono::microseconds(info.tcpi_rtt)};
 }
 
 Address local_address(int socket) {

@@ -1,6 +1,8 @@
 // TCP sockets. All are non-blocking, close on exec, and send small writes without delay.
 #pragma once
 
+#include <optional>
+
 #include "base/clock.h"
 #include "base/system.h"
 #include "net/io/address.h"
@@ -12,9 +14,15 @@ enum class PacketSize : uint8_t { kLargest, kSmall };
 
 // Port 0 picks a free one, which `local_address` tells.
 Result<Fd> listen_on(const Address& address);
+// Takes from `listener`, which has the same port, the connections that come by this device, and
+// answers them by it.
+Result<Fd> listen_beside(int listener, const Address& address, const std::string& device);
 
 // The socket turns writable once the attempt has ended, and `connect_result` says how.
 Result<Fd> start_connect(const Address& address, PacketSize packets = PacketSize::kLargest);
+// From this host address and, unless it is empty, by this device, whatever the routes prefer.
+Result<Fd> start_connect_from(const Address& own, const std::string& device,
+                              const Address& address);
 Result<> connect_result(int socket);
 // Whether the name server or the host says that nothing listens at this "HOST:PORT". Silence says
 // no such thing. It blocks.
@@ -47,6 +55,15 @@ struct SendProgress {
 SendProgress send_progress(int socket);
 // Whether its oldest bytes have timed out, and are still not acknowledged.
 bool is_resending(int socket);
+
+// What the kernel has seen of the other end's, whether or not any program has run.
+struct Traffic {
+  bool awaits_acknowledgement = false;  // Of bytes that the peer has room for, or of the SYN.
+  std::optional<Duration> quiet;  // Since its last packet, to a jiffy. Empty before the first.
+  Duration round_trip{};          // Smoothed.
+};
+
+Traffic traffic_of(int socket);
 
 Address local_address(int socket);
 Address remote_address(int socket);

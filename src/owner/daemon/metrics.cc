@@ -231,6 +231,18 @@ void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
             counters.spool_bytes);
   out.counter("transfer_spool_misses_total", "Sealed chunks that were copied, since it was full.",
               counters.spool_misses);
+  for (const transfer::CardCounters& card : counters.cards) {
+    const service::Metrics::Labels labels{{"card", transfer::name_of_card(card.interface)}};
+    out.gauge("transfer_card_up", "0 while a card has no carrier, or reaches no peer.",
+              card.is_dead ? 0 : 1, labels);
+    out.counter("transfer_card_sent_bytes_total", "Bytes of values sent by each card.",
+                card.bytes_sent, labels);
+    out.counter("transfer_card_received_bytes_total", "Bytes of values received by each card.",
+                card.bytes_received, labels);
+    out.counter("transfer_card_path_failures_total",
+                "Times that a way to a peer failed, at this card or beyond it.", card.failures,
+                labels);
+  }
 }
 
 }  // namespace poolkv::owner

@@ -66,6 +66,8 @@ void add_flags(service::Flags& flags, Options& options) {
            "kernel")
       .note_if_given(options.is_machine_named);
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
+  flags.add("--cards", options.cards,
+            "network cards to spread values over, each an interface's name or IP address");
   flags.add("--encrypt-data", options.encrypt_data,
             "encrypt values on every link, and not only between machines; with =false, for a "
             "private network, on none");

@@ -14,6 +14,10 @@ struct Options {
   std::string machine;
   bool is_machine_named = false;
   std::string advertise;
+  // Gives a restore the rate of all these cards together, and outlives any but the last. Empty,
+  // since only an operator knows which cards are meant for values. Name them on a host that has
+  // several. See journal/several-cards.md.
+  std::vector<std::string> cards;
   std::string socket;
   std::string socket_group;
   uint64_t pool_bytes = 0;

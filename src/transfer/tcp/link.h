@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "net/io/socket.h"
+#include "transfer/cards/stall_detector.h"
 #include "transfer/tcp/channel.h"
 #include "transfer/tcp/context.h"
 
@@ -23,6 +24,13 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   Duration round_trip();
   std::optional<net::SendProgress> send_progress();  // Empty during a turn.
 
+  // These are for a link that dials.
+  Path& path() const { return *path_; }
+  bool has_stalled() const { return has_stalled_; }
+  // Then it says nothing against the peer, and whoever has lost a note will send it again.
+  bool is_only_stranded(const Paths& paths) const { return has_stalled_ && paths.has_one_up(); }
+  void check_path(Time now);  // For the PathWatch. It closes a link whose path has died.
+
  protected:
   // What a turn moves before it lets other links have the thread.
   static constexpr size_t kBytesPerTurn = 2 * kMiB;
@@ -37,8 +45,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
         lane_(lane),
         thread_(&context.threads(lane).first()) {}
   // For one that has yet to dial.
-  Link(Context& context, Urgency lane)
-      : Link(context, lane, net::Admission(context.credentials())) {}
+  Link(Context& context, Urgency lane, std::shared_ptr<Path> path);
   // With a channel that another link has given up.
   Link(Context& context, IoThread& thread, Channel channel);
 
@@ -48,6 +55,12 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   virtual void wind_up() = 0;
   // Called at the start of every turn. False closes the link.
   virtual bool prepare() = 0;
+
+  // For `check_path`, and so on another thread.
+  virtual Time last_heard() const { return {}; }
+  virtual bool awaits_bytes() const { return false; }
+  virtual void ping() {}
+  void watch_path();  // From any thread, with each request.
 
   // A short turn on the caller's thread, which saves waking the link's own. If the link is busy, or
   // `write` returns false, a full turn follows.
@@ -65,6 +78,9 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   void set_lent(bool lent);
   bool is_backed_up() const { return signed_bytes_ > 0; }  // The socket has refused some frames.
   void open(Channel channel);
+  void dial_once(Incarnation peer);
+  // As it closes against this end's will. True if the path was not yet known to be down.
+  bool blame_path();
   Channel give_up_channel();  // The turn must then close the link.
   void join_lane(Urgency lane) { join_lane(lane, context_.threads(lane).next_in_turn()); }
   void join_lane(Urgency lane, IoThread& thread);
@@ -81,6 +97,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   std::vector<Event> events_;  // Those that are yet to be told.
   bool owes_lull_ = false;
   bool signs_frames_ = true;
+  Card* card_ = nullptr;  // At this end, if it is one of this owner's.
   std::optional<Channel> channel_;
   Bytes outbox_;                         // Frames, which `write_outbox` signs.
   std::atomic<Time> due_ = Time::max();  // When it needs a turn even if nothing happens.
@@ -95,6 +112,11 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   const net::Admission admission_;
   std::atomic<bool> has_lapsed_ = false;
+  std::shared_ptr<Path> path_;  // Null if it was accepted.
+  std::atomic<bool> is_watched_ = false;
+  std::atomic<bool> has_stalled_ = false;
+  StallDetector stalls_;
+  bool has_dialled_ = false;
   size_t signed_bytes_ = 0;  // At the front of the outbox.
   bool is_secure_ = false;
   bool is_busy_ = false;

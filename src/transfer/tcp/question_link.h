@@ -31,11 +31,12 @@ class QuestionLink : public Link {
 // The reader's end. It tells each answer as a note.
 class AskingLink final : public QuestionLink {
  public:
-  AskingLink(Context& context, Peer mirror);
+  AskingLink(Context& context, Peer mirror, std::shared_ptr<Path> path);
 
   // From any thread. The question goes with the next flush. An empty one only keeps the link.
   void ask(ByteSpan question);
   void flush();
+  void retire();
 
  private:
   bool prepare() override;
@@ -49,9 +50,9 @@ class AskingLink final : public QuestionLink {
   std::mutex inbox_mutex_;
   Bytes inbox_;  // Frames, which wait here for the greeting.
   std::atomic<Time> last_used_ = Clock::now();
+  std::atomic<bool> is_retired_ = false;
 
   // The rest belongs to the turn.
-  bool has_dialled_ = false;
   bool is_greeted_ = false;
   bool awaits_answer_ = false;
 };

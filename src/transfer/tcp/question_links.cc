@@ -14,14 +14,28 @@ void QuestionLinks::ask(const Peer& mirror, ByteSpan question) {
   POOLKV_CHECK(question.size() <= kMaxQuestionBytes);
   const std::lock_guard lock(mutex_);
   std::shared_ptr<AskingLink>& link = asking_[mirror.incarnation];
-  const bool is_new = !link || link->has_closed();
+  const bool is_new = needs_new_link(mirror, link.get());
   if (is_new) {
-    link = std::make_shared<AskingLink>(context_, mirror);
+    const std::shared_ptr<Paths> paths = context_.paths_to(mirror);
+    link = std::make_shared<AskingLink>(context_, mirror,
+                                        std::shared_ptr<Path>(paths, &paths->best(kLanes)));
   }
   link->ask(question);
   if ((is_new || !question.empty()) && (to_flush_.empty() || to_flush_.back() != link)) {
     to_flush_.push_back(link);
   }
+}
+
+// It retires one whose path other links have found to be down.
+bool QuestionLinks::needs_new_link(const Peer& mirror, AskingLink* link) {
+  if (link == nullptr || link->has_closed()) {
+    return true;
+  }
+  const bool has_better = link->path().is_down() && context_.paths_to(mirror)->has_one_up();
+  if (has_better) {
+    link->retire();
+  }
+  return has_better;
 }
 
 void QuestionLinks::flush() {

@@ -18,6 +18,8 @@ class QuestionLinks {
   void sweep(Time now);
 
  private:
+  bool needs_new_link(const Peer& mirror, AskingLink* link);
+
   Context& context_;
 
   std::mutex mutex_;

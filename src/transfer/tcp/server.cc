@@ -17,11 +17,11 @@ constexpr size_t kMaxStrangers = 512;
 }  // namespace
 
 void Server::accept_from(Fd listener) {
-  listener_ = std::move(listener);
   // A connection that begins under BBR goes on pacing, with a timer for each packet, whatever it is
   // switched to afterwards.
-  net::choose_congestion_control(listener_.get(), context_.options.congestion_control);
-  await_connections();
+  net::choose_congestion_control(listener.get(), context_.options.congestion_control);
+  const std::lock_guard lock(mutex_);
+  await_connections(*doors_.emplace_back(std::make_shared<Door>(*this, std::move(listener))));
 }
 
 void Server::answer(ServeId id, std::optional<Extent> from) {
@@ -43,22 +43,24 @@ void Server::flush() {
 }
 
 void Server::sweep(Time now) {
-  if (is_resting_.exchange(false)) {
-    await_connections();
-  }
   const std::lock_guard lock(mutex_);
+  for (const auto& door : doors_) {
+    if (door->is_resting.exchange(false)) {
+      await_connections(*door);
+    }
+  }
   for (const auto& [link, kept] : links_) {
     link->wake_if_due(now);
   }
 }
 
-void Server::run() {
-  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+void Server::accept_one(Door& door) {
+  Fd socket(accept4(door.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
-    is_resting_ = true;
+    door.is_resting = true;
     return;
   }
-  await_connections();
+  await_connections(door);
   if (const std::lock_guard lock(mutex_); !socket || links_.size() >= kMaxLinks) {
     return;
   }
@@ -80,8 +82,10 @@ void Server::run() {
   link->run();
 }
 
-void Server::await_connections() {
-  context_.threads(Urgency::kSmallRead).first().watch(listener_.get(), EPOLLIN, shared_from_this());
+void Server::await_connections(Door& door) {
+  context_.threads(Urgency::kSmallRead)
+      .first()
+      .watch(door.socket.get(), EPOLLIN, door.shared_from_this());
 }
 
 ServeId Server::new_serve(ServeLink& link) {

@@ -7,9 +7,7 @@
 namespace poolkv::transfer {
 
 // Thread-safe.
-class Server : public Task,
-               public std::enable_shared_from_this<Server>,
-               private ServeLink::Listener {
+class Server : private ServeLink::Listener {
  public:
   Server(Context& context, QuestionLinks& questions) : context_(context), questions_(questions) {}
 
@@ -22,18 +20,27 @@ class Server : public Task,
   void sweep(Time now);
 
  private:
-  void run() override;
-  void await_connections();
+  struct Door : Task, std::enable_shared_from_this<Door> {
+    Door(Server& server, Fd socket) : server(server), socket(std::move(socket)) {}
+
+    void run() override { server.accept_one(*this); }
+
+    Server& server;
+    const Fd socket;
+    std::atomic<bool> is_resting = false;  // Out of descriptors, until the next sweep.
+  };
+
+  void accept_one(Door& door);
+  void await_connections(Door& door);
   ServeId new_serve(ServeLink& link) override;
   void on_link_for_questions(Channel channel) override { questions_.admit(std::move(channel)); }
   void on_finished(ServeLink& link) override;
 
   Context& context_;
   QuestionLinks& questions_;
-  Fd listener_;
-  std::atomic<bool> is_resting_ = false;  // Out of descriptors, until the next sweep.
 
   std::mutex mutex_;
+  std::vector<std::shared_ptr<Door>> doors_;
   std::deque<std::weak_ptr<ServeLink>> newest_;
   absl::flat_hash_map<ServeLink*, std::shared_ptr<ServeLink>> links_;
   absl::flat_hash_map<ServeId, ServeLink*> unanswered_;

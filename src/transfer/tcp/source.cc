@@ -16,7 +16,28 @@ constexpr int kPartBeforePing = 5;
 // A source that needs a pull's whole patience to send this much is as good as silent.
 constexpr uint64_t kLeastPace = 256 * kKiB;
 
+// Long enough that a link is still warm for most of its requests.
+constexpr uint64_t kBytesOfATurn = 4 * kMiB;
+
 }  // namespace
+
+size_t Source::links_on(const Path& path, Urgency urgency) const {
+  const auto is_there = [&](const auto& link) {
+    return &link->path() == &path && link->lane() == urgency;
+  };
+  return std::ranges::count_if(lanes_[raw(urgency)], is_there) +
+         std::ranges::count_if(lent, is_there);
+}
+
+size_t Source::turn_of(const PullLink& link) const {
+  const size_t place = paths->place_of(link.path(), raw(link.lane()));
+  return place < standing ? (place + bytes_asked_ / kBytesOfATurn) % standing : place;
+}
+
+void Source::note_asked(uint64_t bytes) {
+  bytes_asked_ += bytes;
+  bytes_asked_lately += bytes;
+}
 
 void Source::remove(const PullLink& link) {
   for (PullLinks& links : lanes_) {
@@ -26,11 +47,11 @@ void Source::remove(const PullLink& link) {
 }
 
 bool Source::has_links() const {
-  return links_lent > 0 || !std::ranges::all_of(lanes_, &PullLinks::empty);
+  return !lent.empty() || !std::ranges::all_of(lanes_, &PullLinks::empty);
 }
 
 size_t Source::stripes() const {
-  size_t count = links_lent;
+  size_t count = lent.size();
   for (const PullLinks& links : lanes_) {
     count += std::max<size_t>(links.size(), 1) - 1;
   }
@@ -61,17 +82,36 @@ bool Source::is_silent(Duration patience) const {
 
 void Source::sweep(Time now) {
   bytes_asked_lately -= bytes_asked_lately / kSweepsRemembered;
-  for (PullLinks& links : lanes_) {
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    PullLinks& links = lanes_[lane];
     for (const auto& link : links) {
       link->wake_if_due(now);
       link->retire_if_clogged();
     }
+    const size_t kept = bring_standing_to_front(static_cast<Urgency>(lane));
     while (!links.empty() && links.back()->bytes_awaited() == 0 &&
-           now - links.back()->last_used() > (links.size() > 1 ? kKeepStripes : kKeepFirstLinks)) {
+           (links.size() > kept ? now - links.back()->last_used() > kKeepStripes
+                                : now - links.front()->last_used() > kKeepFirstLinks)) {
       links.back()->retire();
       links.pop_back();
     }
   }
+}
+
+// Gives how many links are kept for long.
+size_t Source::bring_standing_to_front(Urgency urgency) {
+  PullLinks& links = lane(urgency);
+  auto next = links.begin();
+  for (size_t place = 0; place < standing && paths->all().size() > 1; ++place) {
+    const Path& path = paths->at_place(place, raw(urgency));
+    const auto found = std::find_if(next, links.end(), [&](const auto& link) {
+      return &link->path() == &path && !path.is_down() && !link->is_connecting();
+    });
+    if (found != links.end()) {
+      std::rotate(next++, found, found + 1);
+    }
+  }
+  return std::max<size_t>(next - links.begin(), 1);
 }
 
 void Source::measure_silence(Duration counted) {

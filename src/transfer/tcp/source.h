@@ -1,6 +1,8 @@
 // A receiver's links to one other owner, and what they say of its health.
 #pragma once
 
+#include <ranges>
+
 #include "transfer/tcp/pull_link.h"
 
 namespace poolkv::transfer {
@@ -13,12 +15,18 @@ using PullLinks = std::vector<std::shared_ptr<PullLink>>;
 // Not thread-safe.
 class Source {
  public:
-  explicit Source(Peer peer) : peer_(std::move(peer)) {}
+  Source(Peer peer, std::shared_ptr<Paths> paths)
+      : paths(std::move(paths)), peer_(std::move(peer)) {}
 
   const Peer& peer() const { return peer_; }
 
-  // A lane's first link is kept for long. The others are its stripes.
+  // A lane's first link is kept for long, as is one on each of its standing paths. The others are
+  // its stripes.
   PullLinks& lane(Urgency urgency) { return lanes_[raw(urgency)]; }
+  auto links() const { return std::views::join(lanes_); }
+  size_t links_on(const Path& path, Urgency urgency) const;  // The lent ones too.
+  // Of two links that are otherwise as good, the lower goes first. Standing paths take turns.
+  size_t turn_of(const PullLink& link) const;
   void remove(const PullLink& link);
   bool has_links() const;
   size_t stripes() const;
@@ -36,7 +44,11 @@ class Source {
   // Wakes the links with a deadline past, and retires those that are clogged or long idle.
   void sweep(Time now);
 
-  size_t links_lent = 0;     // They are in no lane meanwhile.
+  void note_asked(uint64_t bytes);
+
+  std::shared_ptr<Paths> paths;
+  size_t standing = 1;       // How many of a lane's paths, in its own order, always have a link.
+  PullLinks lent;            // They are in no lane meanwhile.
   size_t links_lacking = 0;  // When some were last set aside.
   Time last_note{};
   uint64_t bytes_asked_lately = 0;  // Each sweep forgets a part.
@@ -48,12 +60,14 @@ class Source {
     uint64_t bytes_from_all = 0;
   };
 
+  size_t bring_standing_to_front(Urgency urgency);
   void measure_silence(Duration counted);
   void measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted);
   bool awaits_pong() const { return pinged_at_ > last_heard(); }
 
   const Peer peer_;
   std::array<PullLinks, kLanes> lanes_;
+  uint64_t bytes_asked_ = 0;
   Time pinged_at_{};
   Time measured_at_{};
   Duration silence_{};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/system.h"
+#include "net/io/interfaces.h"
 #include "protocol/fleet.h"
 #include "transfer/transport.h"
 
@@ -26,6 +27,15 @@ struct Identity {
   Incarnation incarnation{};
 };
 
+// See cards/card.h.
+struct CardOption {
+  net::Interface interface;
+  bool shares_subnet = false;
+};
+
+// "eth1 (10.1.0.7:7200)"
+std::string name_of_card(const net::Interface& card);
+
 struct TcpOptions {
   unsigned threads = 0;  // The most for each kind of transfer. Zero goes by the cores.
   // With credentials, which must outlive the transport, both ends of a link prove who they are.
@@ -40,7 +50,17 @@ struct TcpOptions {
   // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every
   // burst as if the link were new: see journal/congestion-control.md.
   std::string congestion_control = "cubic";
-  Duration spin{};  // How long the threads for small reads poll before they sleep.
+  Duration spin{};                // How long the threads for small reads poll before they sleep.
+  std::vector<CardOption> cards;  // With none, the routes choose.
+  std::optional<net::Interface> home;  // That of this owner's address.
+};
+
+struct CardCounters {
+  net::Interface interface;
+  bool is_dead = false;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint64_t failures = 0;  // Of paths through it, whichever end was at fault.
 };
 
 // Totals since the start, except for `connections` and `spool_bytes`.
@@ -55,6 +75,7 @@ struct TcpCounters {
   uint64_t indirect_links = 0;   // Encrypted only because something stood between their ends.
   uint64_t spool_bytes = 0;
   uint64_t spool_misses = 0;  // Long sealed chunks that found no slot there.
+  std::vector<CardCounters> cards;
 };
 
 class TcpTransport : public Transport {
@@ -69,7 +90,7 @@ class TcpTransport : public Transport {
   // The fleet's format, each time that it rises. Every link takes it up with its next request.
   virtual void set_format(Format format) = 0;
 
-  // Lets peers in, through a non-blocking socket that is already listening. Call it once.
+  // Lets peers in, through a non-blocking socket that is already listening. Once for each.
   virtual void accept_from(Fd listener) = 0;
 
   // The calls of Transport only queue their work, since they are made under the core's lock. This

@@ -35,6 +35,16 @@ def point_names(hosts):
         yield point
 
 
+@pytest.mark.parametrize("first", ["127.0.1.99", "10.77.0.1"], ids=["refuses", "has no route"])
+def test_every_address_of_a_name_is_tried(hosts, point_names, first):
+    """Bug 910. The master is at the last, which is the only one of its kind."""
+    (hosts.dir / "hosts").write_text(f"{first} kv-a\n::1 kv-a\n")
+    masters = {"a": "kv-a:7100"}
+    hosts.format("a", masters, "--replicas", 1, "--shards", 2)
+    hosts.start_master("a", masters, at="[::1]:7100")
+    hosts.await_health(masters, hosts.start_owner(0, masters).name)
+
+
 def fleet_whose_name_has_moved(hosts, point_names, names):
     """Master a runs on, and kv-a is now the host of its successor a2."""
     point_names(masters_at(*names))

@@ -38,6 +38,7 @@ class Shape:
     keepers: bool = False  # Without them, each end of an owner is that of its pool.
     disk: str = ""  # The size of each owner's, if they have any.
     drives: int = 1  # Of that size, in each disk.
+    cards: int = 0  # For values, on each owner's host.
 
 
 class Master(Daemon):
@@ -253,6 +254,8 @@ class Cluster:
         argv = self._argv("owner", host)
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
         argv += ["--drain-timeout", "5s", *LINK_FLAGS[self.shape.links].split()]
+        if self.shape.cards:
+            argv += ["--cards", ",".join(self.network.add_cards(host, self.shape.cards))]
         address, http = self.network.new_address(host), self.network.new_address(host)
         owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket

@@ -18,6 +18,7 @@ from faults.inject.sandbox import Unsupported, shell
 class Network:
     def __init__(self, nodes: list[str]):
         self._hosts: dict[str, str] = {}
+        self._cards: dict[str, list[str]] = {}  # Their addresses, beside a host's own.
         self._numbers = itertools.count(7000)
         self._relay: subprocess.Popen | None = None
         sandbox.require()
@@ -40,6 +41,25 @@ class Network:
         shell("ip", "-batch", "-", stdin=outside)
         shell("ip", "-netns", node, "-batch", "-", stdin=inside)
 
+    def add_cards(self, node: str, count: int) -> list[str]:
+        """For values alone. Each has a subnet of its own, and a route of last resort."""
+        subnet = self._hosts[node].split(".")[2]
+        self._cards[node] = [f"10.{214 + card}.{subnet}.2" for card in range(count)]
+        for card, host in enumerate(self._cards[node]):
+            router = host[:-1] + "1"
+            outside = f"""link add {node}c{card} type veth peer name card{card} netns {node}
+                address add {router}/24 dev {node}c{card}
+                link set {node}c{card} up"""
+            inside = f"""address add {host}/24 dev card{card}
+                link set card{card} up
+                route add default via {router} metric {card + 1}"""
+            shell("ip", "-batch", "-", stdin=outside)
+            shell("ip", "-netns", node, "-batch", "-", stdin=inside)
+        return self._cards[node]
+
+    def cards_of(self, node: str) -> list[str]:
+        return self._cards.get(node, [])
+
     def require_faults(self):
         """For a fault that cannot be given up halfway."""
         shell("nft", "list", "tables")
@@ -50,12 +70,29 @@ class Network:
     def launcher(self, node: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{node}"]
 
-    @contextlib.contextmanager
     def treat(self, paths: list[tuple[str, str]], *actions: str):
         """Applies nftables statements to what is sent along each (from, to)."""
+        pairs = ", ".join(
+            f"{source} . {destination}"
+            for a, b in paths
+            for source in (self._hosts[a], *self.cards_of(a))
+            for destination in (self._hosts[b], *self.cards_of(b))
+        )
+        return self.apply(*(f"ip saddr . ip daddr {{ {pairs} }} {action}" for action in actions))
+
+    @contextlib.contextmanager
+    def unplug(self, node: str, card: int):
+        shell("ip", "link", "set", f"{node}c{card}", "down")
+        try:
+            yield
+        finally:
+            shell("ip", "link", "set", f"{node}c{card}", "up")
+
+    @contextlib.contextmanager
+    def apply(self, *statements: str):
+        """To all that goes from one node to another."""
         table = f"ip fault{next(self._numbers)}"
-        pairs = ", ".join(f"{self._hosts[a]} . {self._hosts[b]}" for a, b in paths)
-        rules = "".join(f"ip saddr . ip daddr {{ {pairs} }} {action}\n" for action in actions)
+        rules = "".join(f"{statement}\n" for statement in statements)
         chain = f"chain forward {{ type filter hook forward priority 0;\n{rules}}}"
         shell("nft", "-f", "-", stdin=f"table {table} {{\n{chain}\n}}")
         try:
@@ -133,7 +170,7 @@ class Loopback:
     def treat(self, *_):
         raise self._why
 
-    require_faults = throttle = relay = delay = treat
+    require_faults = throttle = relay = delay = add_cards = treat
 
 
 def make_network(nodes: list[str]) -> Network | Loopback:

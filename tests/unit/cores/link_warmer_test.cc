@@ -45,6 +45,15 @@ TEST_F(LinkWarmerTest, AFleetThatStartsAtOnceDialsNoOwnerTwiceInOneInterval) {
   }
 }
 
+TEST_F(LinkWarmerTest, AnOwnerThatHoldsNoCopiesReachesEveryHolder) {
+  LinkWarmer warmer;
+  std::set<Incarnation> dialled;
+  for (int step = 0; step < 2; ++step, now_ += kWarmingInterval) {
+    dialled.insert(warmer.next(std::span(live_).first(2), Incarnation{3}, now_)->peer);
+  }
+  EXPECT_EQ(dialled.size(), 2U);
+}
+
 TEST_F(LinkWarmerTest, AnOwnerThatIsAloneWarmsNothing) {
   EXPECT_FALSE(LinkWarmer().next(std::span(live_).first(1), Incarnation{1}, now_));
 }

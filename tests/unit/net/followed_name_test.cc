@@ -22,7 +22,8 @@ class FollowedNameTest : public testing::Test {
     return FollowedName(std::move(name), [server = server_](std::string_view) {
       const std::lock_guard lock(server->mutex);
       ++server->lookups;
-      return server->answer;
+      const Result<Address>& answer = server->answer;
+      return answer ? FollowedName::Answer(std::vector{*answer}) : answer.error();
     });
   }
 
@@ -32,8 +33,8 @@ class FollowedNameTest : public testing::Test {
   }
 
   std::string address() {
-    const auto found = name_.address(now_);
-    return !found ? "" : *found ? (*found)->text() : found->error().message;
+    const auto found = name_.addresses(now_);
+    return !found ? "" : *found ? (*found)->front().text() : found->error().message;
   }
 
   // Lookups go one at a time, so the answer to one is in once the next has been made.
@@ -84,8 +85,8 @@ TEST_F(FollowedNameTest, AsksOnceInAnIntervalHoweverOftenItIsDialled) {
 
 TEST_F(FollowedNameTest, NeverWaitsForANameServerThatHangs) {
   const std::lock_guard lock(server_->mutex);
-  EXPECT_FALSE(follow("dropped:7100").address(now_));
-  EXPECT_TRUE(follow("127.0.0.3:7100").address(now_));
+  EXPECT_FALSE(follow("dropped:7100").addresses(now_));
+  EXPECT_TRUE(follow("127.0.0.3:7100").addresses(now_));
 }
 
 }  // namespace

@@ -13,6 +13,9 @@
 {{- fail "the owner takes owners.disk.folder over, so give an absolute path whose last part has \"poolkv\" in it, such as /mnt/ssd/poolkv" }}
 {{- end }}
 {{- end }}
+{{- if and .Values.owners.cards (not .Values.owners.hostNetwork) }}
+{{- fail "owners.cards names the nodes' interfaces, which a pod has only with owners.hostNetwork=true" }}
+{{- end }}
 {{/* Karpenter evicts no pod that tolerates its taint. Under either taint a keeper would be made anew, and its owner would then not drain. */}}
 {{- range $toleration := .Values.owners.tolerations }}
   {{- range list "karpenter.sh/disrupted" "ToBeDeletedByClusterAutoscaler" }}

@@ -67,6 +67,9 @@ spec:
             {{- if eq (toString $owners.dataCipher) "tls" }}
             - --data-cipher=tls
             {{- end }}
+            {{- with $owners.cards }}
+            - --cards={{ join "," . }}
+            {{- end }}
             {{- if $hasDisk }}
             {{- range $drives }}
             - --disk=/var/cache/poolkv{{ .suffix }}

@@ -50,6 +50,20 @@ Duration loan_time(std::span<const PlannedLink> links) {
   return time + start;
 }
 
+// So that a worker with fewer threads than links keeps all cards busy. Gives `Loan::cards`.
+uint8_t interleave_cards(std::vector<PlannedLink>& links) {
+  std::array<uint8_t, protocol::kMostCards> counts{};
+  for (PlannedLink& link : links) {
+    link.place_on_card = counts[link.spare.own_card]++;
+  }
+  const auto cards = static_cast<uint8_t>(counts.size() - std::ranges::count(counts, 0));
+  if (cards == 1) {
+    return 0;
+  }
+  std::ranges::stable_sort(links, {}, &PlannedLink::place_on_card);
+  return cards;
+}
+
 }  // namespace
 
 void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<DirectItem> items) {
@@ -70,6 +84,7 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
   }
 
   protocol::Lent lent{request.id, {context_.now, context_.now + loan_time(links), fleet_.fences()}};
+  lent.loan.cards = interleave_cards(links);
   for (const PlannedLink& link : links) {
     if (enforced(Safeguard::kLendWithinLease)) {
       lent.loan.until = std::min(lent.loan.until, context_.now + link.spare.lease);

@@ -15,6 +15,8 @@ namespace {
 // that began with too few links soon has more.
 constexpr uint64_t kMostBytesOnALink = 96 * kMiB;
 
+using BytesByCard = std::array<uint64_t, protocol::kMostCards>;
+
 class LoanPlanner {
  public:
   LoanPlanner(transfer::Transport& transport, const Fleet& fleet, Incarnation self, size_t attempt,
@@ -60,6 +62,7 @@ class LoanPlanner {
     std::vector<size_t> links;
     bool was_tried = false;
     Duration others_delay{};
+    BytesByCard by_its_card{};
   };
 
   // The least is the best. A holder that is in use gets its share before another costs a link.
@@ -125,11 +128,20 @@ class LoanPlanner {
     }
   }
 
+  // Cards get even shares before links do. But a fast card outruns a link's two threads, so no link
+  // gets much more than its holder's others.
   PlannedLink& idlest_link(const Holder& holder) {
-    return links_[std::ranges::min(holder.links, {}, [&](size_t at) { return links_[at].bytes; })];
+    const uint64_t even = holder.bytes / holder.links.size();
+    return links_[std::ranges::min(holder.links, {}, [&](size_t at) {
+      const PlannedLink& link = links_[at];
+      return std::tuple(
+          link.bytes > even + even / 2,
+          by_own_card_[link.spare.own_card] + holder.by_its_card[link.spare.remote_card],
+          link.bytes);
+    })];
   }
 
-  bool deal(DirectItem& item, const Holder& holder) {
+  bool deal(DirectItem& item, Holder& holder) {
     if (idlest_link(holder).bytes >= kMostBytesOnALink) {
       return false;
     }
@@ -145,6 +157,8 @@ class LoanPlanner {
       link.spare.link.pieces.push_back({item.position, value.size, value.checksum, offset, size});
       link.items.push_back(&item);
       link.bytes += size;
+      by_own_card_[link.spare.own_card] += size;
+      holder.by_its_card[link.spare.remote_card] += size;
       link.others_delay = holder.others_delay;
       offset += size;
     } while (offset < value.size);
@@ -162,6 +176,7 @@ class LoanPlanner {
   const uint64_t share_;  // What one link should carry.
   std::map<Incarnation, Holder> holders_;
   std::vector<PlannedLink> links_;
+  BytesByCard by_own_card_{};
 };
 
 }  // namespace

@@ -23,7 +23,8 @@ struct PlannedLink {
   transfer::SpareLink spare;             // With its pieces. It may have got none.
   std::vector<const DirectItem*> items;  // For each piece.
   uint64_t bytes = 0;
-  Duration others_delay{};  // How much longer its values' other holders would take.
+  Duration others_delay{};    // How much longer its values' other holders would take.
+  uint8_t place_on_card = 0;  // Among the loan's links that arrive by the same card.
 };
 
 // Chooses a holder for each item by when it would finish, sets links aside, and deals the bytes out
