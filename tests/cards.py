@@ -21,16 +21,31 @@ from network import require_private_network
 # Rails: a subnet for each card, and no way between them. Flat: one subnet for all. Routed: a subnet
 # for each card of each host, and a router.
 Layout = Literal["rails", "flat", "routed"]
-Death = Literal["silent", "unplugged", "switched off", "resetting"]
+Death = Literal["silent", "unplugged", "switched off", "resetting", "losing large packets"]
 
 MASTERS = {"m0": "10.9.0.254:7100"}
 SOUND_ARP = ("net.ipv4.conf.all.arp_ignore=1", "net.ipv4.conf.all.arp_announce=2")
+_VERDICTS = {
+    "silent": "drop",
+    "resetting": "meta l4proto tcp reject with tcp reset",
+    "losing large packets": "meta length > 1400 drop",
+}
 
 
 def _run(*command: object, script: str | None = None) -> str:
     path = {"PATH": f"{os.environ['PATH']}:/usr/sbin"}
     words = list(map(str, command))
     return subprocess.check_output(words, input=script, text=True, env=path)
+
+
+def _filter(card: str, verdict: str) -> str:
+    """At the card itself, so that its host's TCP learns nothing of it."""
+    ways = ("ingress",) if "reject" in verdict else ("ingress", "egress")
+    chains = (
+        f"chain {way}_ {{ type filter hook {way} device {card} priority 0; {verdict}; }}"
+        for way in ways
+    )
+    return "\n".join([f"table netdev {card} {{", *chains, "}"])
 
 
 def _switch(name: str) -> None:
@@ -91,10 +106,8 @@ class CardHost:
                     undo.callback(self._route, card)
                 undo.callback(self.run, "ip", "link", "set", name, "up")
             else:
-                verdict = "drop" if how == "silent" else "meta l4proto tcp reject with tcp reset"
-                chain = f"type filter hook input priority 0; iifname {name} {verdict};"
-                self.run("nft", f"table inet {name} {{ chain input {{ {chain} }}; }}")
-                undo.callback(self.run, "nft", f"delete table inet {name}")
+                self.run("nft", "-f", "-", script=_filter(name, _VERDICTS[how]))
+                undo.callback(self.run, "nft", f"delete table netdev {name}")
             yield
 
     def _port(self, card: int) -> str:

@@ -404,6 +404,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bugs 906, 907 and 917: renewed certificates were ignored](906-renewed-certificates.md)
 - [Bugs 908 and 918: a key of another kind crashed, and a key of another role was not named](908-a-key-of-another-kind.md)
 - [Bug 909: a worker that called `exec` kept its leases and its place](909-a-worker-outlives-exec.md)
+- [Bug 910: only one address of a master's name was tried](910-one-address-of-a-name.md)
 - [Bug 911: two fleets hid each other's alerts](911-two-fleets-alerts.md)
 - [Bug 912: an extensible cache changed the keys](912-an-extensible-cache-changed-the-keys.md)
 - [Bug 913: a probe of health passed for an update](913-a-probe-of-health-passed-for-an-update.md)

@@ -11,8 +11,6 @@
 #include <cerrno>
 #include <optional>
 
-#include "base/bytes.h"
-
 namespace poolkv::net {
 namespace {
 
@@ -234,7 +232,8 @@ Traffic traffic_of(int socket) {
     return {.awaits_acknowledgement = true};
   }
   // Without a route, bytes stay unsent.
-  return {info.tcpi_unacked > 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= kKiB),
+  const bool is_held_up = info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss;
+  return {info.tcpi_unacked > 0 || is_held_up,
           std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
           std::chrono::microseconds(info.tcpi_rtt)};
 }

@@ -57,7 +57,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   virtual bool prepare() = 0;
 
   // For `check_path`, and so on another thread.
-  virtual Time last_heard() const { return {}; }
+  virtual Time last_heard() const { return {}; }  // Zero unless it has tested its path.
   virtual bool awaits_bytes() const { return false; }
   virtual void ping() {}
   void watch_path();  // From any thread, with each request.
