@@ -43,7 +43,7 @@ Result<uint64_t> sum_over_disks(const local::Cluster& cluster, auto count) {
   return sum;
 }
 
-// The best of a few ways to read the start of every owner's file at once.
+// The best of a few ways to read the start of every drive's file at once.
 Result<double> fio_gb_per_second(const local::Cluster& cluster, uint64_t bytes_of_each) {
   const std::string output = cluster.dir + "/fio.json";
   double best = 0;
@@ -53,8 +53,12 @@ Result<double> fio_gb_per_second(const local::Cluster& cluster, uint64_t bytes_o
                              "--output=" + output, fmt::format("--size={}", bytes_of_each),
                              fmt::format("--bs={}", block), fmt::format("--iodepth={}", depth)});
     for (const local::Node& owner : cluster.owners) {
-      argv.insert(argv.end(),
-                  {"--name=" + owner.name, "--filename=" + owner.data_dir + "/poolkv.values"});
+      for (size_t word = 1; word < owner.argv.size(); ++word) {
+        if (owner.argv[word - 1] == "--disk") {
+          argv.insert(argv.end(), {"--name=" + owner.name,
+                                   "--filename=" + owner.argv[word] + "/poolkv.values"});
+        }
+      }
     }
     if (!Child::exec(argv, cluster.dir + "/fio.log").join()) {
       return Error{ErrorCode::kSystem, "fio failed; is it installed, and has $TMPDIR direct I/O?"};
@@ -71,18 +75,21 @@ class DiskCommand : public Command {
     flags.add("--owners", &owners_, "up to four of them save a prefix for every figure");
     flags.add_size("--pool", &pool_, "of each owner; a prefix is an eighth of it");
     flags.add_size("--disk", &disk_, "of each owner, in $TMPDIR");
+    flags.add("--drives", &drives_, "among which each disk is split");
     flags.add("--block-kib", &block_kib_, "the sizes to try");
   }
 
   Result<Report> run() override {
     const auto fits = [&](uint32_t kib) { return kib > 0 && kib * kKiB <= round_bytes(); };
-    if (owners_ < 2 || !std::ranges::all_of(block_kib_, fits)) {
+    if (owners_ < 2 || drives_ == 0 || !std::ranges::all_of(block_kib_, fits)) {
       return Error{ErrorCode::kInvalidArgument,
-                   "it takes two --owners or more, and blocks of up to a sixteenth of the --pool"};
+                   "it takes two --owners or more, some --drives, and blocks of up to a sixteenth "
+                   "of the --pool"};
     }
     const auto cluster = ScratchCluster::launch({.owners = owners_,
                                                  .pools = {pool_},
-                                                 .disk_bytes = disk_,
+                                                 .disk_bytes = disk_ / drives_,
+                                                 .drives = drives_,
                                                  .owner_flags = {"--disk-write-limit=0"}});
     auto clients = cluster ? connect_to_all((*cluster)->nodes()) : cluster.error();
     if (!clients) {
@@ -167,7 +174,7 @@ class DiskCommand : public Command {
   }
 
   Result<Report> measure_size(Testbed& testbed, std::span<const Prefixes> by_way) {
-    const Result<double> fio = fio_gb_per_second(testbed.cluster(), pool_ / 4);
+    const Result<double> fio = fio_gb_per_second(testbed.cluster(), pool_ / 4 / drives_);
     if (!fio) {
       return fio.error();
     }
@@ -207,6 +214,7 @@ class DiskCommand : public Command {
   uint32_t owners_ = 8;
   uint64_t pool_ = 512 * kMiB;
   uint64_t disk_ = 4 * kGiB;
+  uint32_t drives_ = 1;
   std::vector<uint32_t> block_kib_ = {64, 256, 1024, 8192};
   uint64_t bytes_of_copies_ = 0;
   uint64_t restored_bytes_ = 0;
