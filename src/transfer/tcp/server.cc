@@ -65,8 +65,9 @@ void Server::accept_one(Door& door) {
     return;
   }
   ServeLink::Listener& listener = *this;
-  const auto link =
-      std::make_shared<ServeLink>(context_, listener, Channel::accept(std::move(socket), context_));
+  // Apart from its counts, or `newest_` would keep the memory of links that have closed.
+  const std::shared_ptr link =
+      std::make_unique<ServeLink>(context_, listener, Channel::accept(std::move(socket), context_));
   std::unique_lock lock(mutex_);
   links_.emplace(link.get(), link);
   newest_.push_back(link);
