@@ -65,3 +65,61 @@ of their own.
   if it opens later.
 - A drive that returns unclosed after most masters have restarted asks for `poolkv reclaim-disks`, until no record needs it.
   The other drives do not wait for that.
+
+The simulator's `--drives` found nothing. A unit test found that a write which hung on one drive was never made again on
+another, since only the end of an overdue operation began a lap.
+
+## Memory first
+
+The aim was that a disk which serves 2% of the bytes leaves the p99 alone. First the loads were counted, on the agents' trace
+with 8 owners. Of 1,719, the other holder had the block only on its disk too for 806. It had never dropped 520, and had loaded 393
+before. So at best half of the loads can be spared.
+
+Two ways were then built, in [a patch](several-drives-trial.patch), and timed in turn on 32 cores and one virtual drive: `disk-agents-in-memory@40`.
+
+| | Restores' p99, in ms | From disk |
+|---|---|---|
+| No disk | 9.5, 8.9, 9.7 | |
+| As it is | 16.1, 15.3, 14.8 | 2 to 3% |
+| A holder declines a first direct ask that it would have to load, and the second goes to the other holder | 15.0, 13.7, 14.2 | 1% |
+| A holder loads a value when it hears of a use | 16.4, 16.2, 19.3 | 2% |
+
+**Neither has landed, and neither meets the aim.** To decline takes 4 to 10% off the p99, and the ratio goes from 1.7 to 1.5.
+The rest is blocks that no holder has in memory. It also costs each of those a second round, and what that does to a long
+prefix that is all on disk was not measured. To finish it takes a hint in `transfer::Route`, and a small table in `Lender` of whom it asked first.
+
+## Memory for each copy
+
+Heap in use, for 460,000 and 900,000 copies of 1 MiB, after as many ends and new writes. A mirror may take 150 bytes more.
+
+| | Bytes |
+|---|---|
+| Before | 363, 365 |
+| **Indexes that keep four bytes of an id and of a key, and not all 16** | **302, 303** |
+| The aim | 32 |
+
+What is left is the copy (184, of which its row is 128), its place among the victims (about 55), the two indexes (about 30), and
+slack. To reach 32, the rows must stay on the drive. Three things stand in the way.
+
+- `holds`, `vouch_for`, a revocation and the audit's sums all answer at once from the key, id and holders. With a
+  fingerprint each would wait for a drive, which may hang. Yet a revocation must be confirmed whatever the drive does.
+- A row has neither holders nor a grant, so the index would need a new format, and a write at each change of holders.
+- The hash is kept in memory on purpose. It is what catches a drive that loses both a write and its row.
+
+Key, id, hash and one run are 52 bytes by themselves. A packed copy that gave up none of this would take about 130, by reckoning.
+
+## Against fio
+
+`poolkv-bench disk --drives N` compares restores with `fio` over all drives. **There is no figure yet.** On the quiet machine `fio`
+failed with 32 files, for a reason that is not known, and a run with 8 files on a crowded one says nothing. All drives here are
+folders on one virtual drive, so neither could have shown a gain from several.
+
+## The growth in a soak
+
+Owners with disks had grown by 0.25 MiB a minute. The first guess was that the drive's twenty threads spread the core's
+allocations over the allocator's arenas. That was wrong: with one arena an owner was 4 MiB smaller, and its heap in use grew as fast.
+
+A profile of live allocations found it outside the disk. The server keeps weak pointers to its 512 newest links, and each
+kept its link's 11 KiB, since the two had been allocated together. One owner in that soak restarts every ten seconds. It was
+566 KB of 760 in the nine largest growths over 90 s, and it would have ended at 6 MiB. The disk's own part is its table,
+until the disk is full. Why the soak without disks was flat is not known.
