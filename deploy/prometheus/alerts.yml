@@ -48,7 +48,7 @@ groups:
 
       - alert: PoolkvCardsDead
         expr: >-
-          count by (fleet) ((poolkv_transfer_card_up == 0) * on (job, instance) group_left (fleet) poolkv_fleet_info)
+          sum by (fleet) ((poolkv_transfer_dead_cards > 0) * on (job, instance) group_left (fleet) poolkv_fleet_info)
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -105,8 +105,7 @@ tests:
   - interval: 15s
     input_series:
       - {series: 'poolkv_fleet_info{instance="a",fleet="f"}', values: 1x150}
-      - {series: 'poolkv_transfer_card_up{instance="a",card="eth1"}', values: 1 0 1x7 0x30}
-      - {series: 'poolkv_transfer_card_up{instance="a",card="eth2"}', values: 1x40}
+      - {series: 'poolkv_transfer_dead_cards{instance="a"}', values: 0 1 0x7 1x30}
     alert_rule_test:
       - {eval_time: 2m, alertname: PoolkvCardsDead}
       - eval_time: 9m

@@ -231,6 +231,8 @@ void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
             counters.spool_bytes);
   out.counter("transfer_spool_misses_total", "Sealed chunks that were copied, since it was full.",
               counters.spool_misses);
+  out.gauge("transfer_dead_cards", "Cards that have no carrier, or reach no peer.",
+            std::ranges::count(counters.cards, true, &transfer::CardCounters::is_dead));
   for (const transfer::CardCounters& card : counters.cards) {
     const service::Metrics::Labels labels{{"card", transfer::name_of_card(card.interface)}};
     out.gauge("transfer_card_up", "0 while a card has no carrier, or reaches no peer.",
