@@ -7,6 +7,9 @@ using protocol::WriteOutcome;
 namespace {
 
 auto first_from(auto& decisions, uint64_t sequence) {
+  if (decisions.empty() || decisions.back().sequence < sequence) {
+    return decisions.end();  // As for nearly every write.
+  }
   return std::ranges::lower_bound(decisions, sequence, {}, &DedupTable::Decision::sequence);
 }
 
@@ -32,7 +35,10 @@ void DedupTable::record(WriteId id, WriteOutcome outcome, uint64_t floor) {
   Account& account = accounts_[id.writer];
   account.decisions.insert(first_from(account.decisions, id.sequence), {id.sequence, outcome});
   account.floor = std::max(account.floor, floor);
-  account.decisions.erase(account.decisions.begin(), first_from(account.decisions, account.floor));
+  if (account.decisions.front().sequence < account.floor) {
+    account.decisions.erase(account.decisions.begin(),
+                            first_from(account.decisions, account.floor));
+  }
 }
 
 void DedupTable::prefetch(Incarnation writer, int step) const {
