@@ -121,5 +121,6 @@ allocations over the allocator's arenas. That was wrong: with one arena an owner
 
 A profile of live allocations found it outside the disk. The server keeps weak pointers to its 512 newest links, and each
 kept its link's 11 KiB, since the two had been allocated together. One owner in that soak restarts every ten seconds. It was
-566 KB of 760 in the nine largest growths over 90 s, and it would have ended at 6 MiB. The disk's own part is its table,
-until the disk is full. Why the soak without disks was flat is not known.
+566 KB of 760 in the nine largest growths over 90 s, and it would have ended at 6 MiB. With the two apart, 21 links
+were allocated after three and a half minutes, and not 120. No long soak has confirmed that the heap is now flat. The
+disk's own part is its table, until the disk is full. Why the soak without disks was flat is not known.
