@@ -41,6 +41,32 @@ one: 600 owners with incarnations up to 4,800, sequences of 30 bits, 32 sizes, a
 | Restored from its snapshots | 100.7 | 53.3 |
 | Those snapshots | 77.4 | 49.5 |
 
+Plain keys take the same: 56.1 bytes with 1.5 million. The times below are from one core of an EPYC that other work filled
+three times over, so they are only hints. None was taken on a quiet machine.
+
+| 1.4 million keys in 4 shards; three runs in turn, µs | Before | Now |
+|---|---|---|
+| A put and its eviction, in runs of 8 | 2.71, 2.01, 2.82 | 1.14, 1.28, 1.09 |
+| The same with plain keys | 2.18, 2.38, 1.84 | 1.13, 1.41, 1.15 |
+| A lookup | 0.25 to 0.52 | 0.14 to 0.19 |
+
+Larger tables gain less there. With 17 million keys, in one run beside each other and a build, the old took 3.7 µs and the new 3.5.
+
+### 200 million keys
+
+This is one run of `poolkv-bench table --keys 200000000 --turnovers 0.05`. Every key was checked before and after the restart, and none was wrong.
+
+| | |
+|---|---|
+| Memory | 10.3 GB, or 51.4 bytes a key. Few keys had come back yet, which adds about 4. |
+| Snapshots | 9.0 GB, written in 11 s, and not synced. The longest freeze of a shard took 4.7 ms. |
+| Restoring them on one thread | 27 s |
+| A put while it grew; with its eviction | 2.7 µs; 3.5 µs |
+| A pass while it grew | 0.19 ms at p999. The longest of 12 million took 52 ms, and we did not find out why. |
+
+**No daemon has yet held that many.** [The command for that](../bench/control/README.md) has run with 2 million keys. Its master
+came back from a SIGKILL in 1.7 s with every key. The manual's 130 bytes of disk are the earlier 200, scaled by the snapshots' size.
+
 ## What each step gained
 
 These ran on a crowded machine, so they are only hints.
@@ -50,11 +76,11 @@ These ran on a crowded machine, so they are only hints.
   what the consensus thread restored and a writer replaced would be paid for twice, which we reckoned and did not measure. The
   heap's gaps are about 2.5 bytes a key, the same after 12 turnovers as after two. It was not timed apart from the packing.
 - **Tombstones are a ring with hash chains**, as in deflate's window, and no longer 1,024 hash tables that had to be swept.
-  With the packing and the heap, a put and its eviction went from 2.8 to 1.9 µs at 17 million keys.
+  With the packing and the heap, a put and its eviction went from 2.8 to 1.9 µs at 17 million keys, in one run each.
 
 With the table in the cache, packed rows cost no more than plain ones: 0.86 µs against 0.83. So much of the cost had never been memory.
 
-| Then, in the cache; medians of three to six runs | Time |
+| Then, on small tables; two to six runs each | Time |
 |---|---|
 | No search for doubled holders while no two owners share a machine, and a second prefetch for tombstones | Not timed alone |
 | Prefetching a pass's commands together, so that an eviction unpacks its record once less and a run's accounts are fetched once | 18% less |
