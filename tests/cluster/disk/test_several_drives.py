@@ -55,6 +55,7 @@ def test_last_copies_outlast_every_change_of_the_list(start_cluster: Start) -> N
     list_drives(owner, [third, first])
     boot([owner])
     wait_until(lambda: "cannot read the disks" in str(fleet.status()["problems"]), "it is missed")
+    assert "`poolkv drain` that owner first" in str(fleet.status()["problems"])
     assert "last copies" in complaint("poolkv", "remove", owner.name, "--dir", fleet.dir)
 
     shut_down([owner])
