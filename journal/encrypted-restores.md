@@ -68,5 +68,6 @@ Its one quiet run with 32 hosts had no spare links at all, and gave 23.3 ms and 
 2. A chunk's buffer is fresh far too often. The last link of a slow restore had about 70 page faults, which is one whole buffer, and the conversations have nine for each 256 KiB. Buffers belong to threads, and helpers take turns.
    One stack of them for the process would keep a few warm. We estimate 0.25 ms, or 3% on the conversations.
 3. With 32 hosts, up to a fifth of the slow restores have a further loan, which begins only when all links of the last have ended. It could begin at once. That is up to a tenth of their wait.
-4. Find out why a fleet that is short of cores collapses: whether second attempts and new handshakes feed each other.
+4. Find out why a fleet that is short of cores collapses: whether second attempts and new handshakes feed each other. By reading, not by trial: a repeated loan draws on no
+   retry budget, its patience does not stretch on crowded cores as a pull's does, and its holder has already sealed what the first was to bring.
 5. A lone cold 256 KiB and 32 MiB were not looked into.

@@ -15,7 +15,8 @@ crowded machine, so the links are slow on purpose. A restore is 128 sealed block
 | Links spread over paths, and a loan's bytes dealt by card | 1.9 | 2.6 to 3.2 |
 | The same, through the pool | 1.8 | 3.4 to 3.8 |
 | Direct, with the two changes below | 3.3 | 3.7 to 3.8 |
-| The same on one subnet; one of the reader's cards dies silently before the fourth | 3.6 | 3.6, 3.7; 2.7, 2.8, 2.8 |
+| The same behind a router, directly; and through the pool | 3.7; 3.8 | 3.7 to 3.8, in three each |
+| Direct on one subnet; one of the reader's cards dies silently before the fourth | 3.6 | 3.6, 3.7; 2.7, 2.8, 2.8 |
 
 Saves get 3.4 to 3.7 in all of these. Three links carry 2.87.
 
@@ -49,6 +50,8 @@ piece would have waited for its whole lease, which is worse than with one card. 
 
 ## What is left
 
+- **One card was not timed against the code before.** A peer with one path is never watched, pinged or sent ballast, but the choice of a link compares more.
+- No fleet with cards has had more than 41 owners, and those were transports in one process. Each peer had one link for the lane in use.
 - A read that has only dead links waits about 0.1 s, once. One with another holder turns to that as before.
 - The links to the masters follow the routes. If their card dies, the owner is silent, whatever other cards it has.
 - Cards are taken to be equally fast. Threads and the pool's pages are not placed near a card's NUMA node.
