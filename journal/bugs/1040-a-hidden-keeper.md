@@ -20,4 +20,4 @@
 
 **What remains until `poolkv upgrade finish`.** The root then knows no place. A hidden keeper goes unnoticed if a second one listens at the new path, or if its owner has a disk and has crashed. In the second case only what the disk lacks is given up.
 
-**Tests.** `test_a_hidden_keeper_is_noticed_though_every_folder_is_new`, and the five that follow it.
+**Tests.** `test_a_hidden_keeper_is_noticed_though_every_folder_is_new`, and those that follow it. `test_a_second_keeper_hides_no_first_during_an_upgrade` shows the first case that remains.

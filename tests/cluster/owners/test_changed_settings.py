@@ -1,13 +1,27 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
 import shutil
+import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from harness import BIN, KIB, MIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
+from harness import (
+    BIN,
+    KIB,
+    MIB,
+    Cluster,
+    Node,
+    metric,
+    payload,
+    put_eventually,
+    run,
+    running,
+    wait_until,
+)
+from known_bugs import known_bug, promise
 from network import needs_root
 from reboots import Start, contents
 from released import RELEASED_BIN, use_programs
@@ -145,6 +159,7 @@ def check_waits(fleet: Cluster, owners: list[Node], words: str) -> None:
     """The operator then takes the setting back."""
     for owner in owners:
         wait_until(lambda owner=owner: words in owner.log() or not owner.is_running(), "it decides")
+    time.sleep(2)  # Several heartbeats, in which one that had only warned would join.
     for owner in owners:
         assert "a keeper that this run cannot see" in owner.log()
         assert "joined the fleet" not in owner.log()
@@ -225,6 +240,22 @@ def test_a_hidden_keeper_of_the_last_release_is_noticed(
     owner.crash()
     owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
     check_waits(fleet, [owner], "cannot see")
+
+
+@known_bug(1040)
+@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
+def test_a_second_keeper_hides_no_first_during_an_upgrade(
+    fleet: Cluster, container: list[str]
+) -> None:
+    owner = fleet.owners[0]
+    second = Path(f"{owner.socket}2.keeper")
+    with running(BIN / "poolkv-keeper", "--socket", second):
+        wait_until(second.is_socket, "the second keeper listens")
+        owner.crash()
+        owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+        wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
+        with promise():
+            assert "cannot see" in owner.log()
 
 
 def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
