@@ -59,8 +59,9 @@ edbd7458 and 56f396b3 in turn, four runs each, on such a VM, with sealed links. 
 
 **So eight owners gain nothing that shows,** but perhaps 4% on a save of `chat` or the agents. The masters took 2.55 cores on the conversations, and 2.60 before.
 
-Hits were also set against 0.3's daemons, with 4 owners of 64 MiB and blocks a sixteenth as large, on four busy cores. In three pairs they were 1.014, 0.985 and 0.993 of 0.3's on the conversations,
-1.05, 1.03 and 1.01 on the agents, and 0.993, 1.000 and 1.000 on three seeds of `drawn`.
+Hits were also set against 0.3's daemons, with 4 owners of 64 MiB and blocks a sixteenth as large, on four busy cores. On the conversations they were 0.993 of 0.3's over nine pairs, whose runs stray by 2%.
+They were 1.05, 1.03 and 1.01 of them on the agents, and 0.993, 1.000 and 1.000 on three seeds of `drawn`.
+**The table's conversations have 2% fewer hits after the change.** That is a little beyond their noise, and is not explained. The choice of victims has not changed, and the trials, with runs on and off in one build, show no such gap.
 
 ## What is left
 
@@ -87,3 +88,4 @@ The median save, in ms: the benchmark makes the bytes and wakes, 0.8; room 0.9; 
 
 `--chains` adds saves and restores of up to 12 keys of one shard. The hot keys lie among them, so other calls overwrite, delete and pin within runs.
 It is a mode of its own, so that the other modes' workloads stay as they were. A hundred seeds fail unless each of those fates, and a repair, has met a block whose run lives on.
+Some 2,700 seeds have passed with it, of which 1,100 had upgrades, kept pools, clears, disks, backups, quotas or zones.
