@@ -114,3 +114,7 @@ mirrors two fifths of the questions. It also sets the pace of a repair, with 256
 
 In the overload the masters used 16% of their cores, and sent 74,000 to 80,000 packets a second, about
 [what their tunnels carry](full-rate.md#on-separate-machines). Leaders moved 33 times. Saves went on at 16,000 to 19,000 puts a second.
+
+## With runs
+
+**The question.** Do [runs](runs.md) move the knee? And is it the busy shard that sets it, or the tunnels' packets?
