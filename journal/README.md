@@ -11,7 +11,7 @@ and the choice. [baseline](baseline.md) is where the measurements start.
 | Moving bytes | [direct restores](direct-restores.md), [backlogs](backlogs.md), [long restores and crowds](long-restores.md), [waiting for cores](waiting-for-cores.md), [a restore's critical path](critical-path.md), [sending values](sending-values.md), [striping](striping.md), [waiting for sockets](waiting-for-sockets.md), [congestion control](congestion-control.md), [small behind large](small-behind-large.md), [slow sources](slow-sources.md), [fan-out](fan-out.md), [warm links](warm-links.md), [a calm stampede](stampede.md) |
 | Full pools | [full pools, again](space.md), [a window for restores](window.md), [scattered pins](scattered-pins.md), [allocator](allocator.md), [eviction](eviction.md), [out of turn](out-of-turn.md), [large after small](large-after-small.md), [placement](placement.md), [zones](zones.md), [repair in batches](repair.md), [overload](overload.md), [one credit for saves](credit.md), [room for pins](room-for-pins.md) |
 | The disk | [what it admits](disk-admission.md), [its files](disk-files.md), [what comes back](disk-restarts.md), [its tests](disk-tests.md), [its review](disk-review.md), [tails and charges](tails-and-charges.md), [former holders](former-holders.md), [stops](stops.md), [last copies](last-copies.md), [marks](disk-marks.md), [several drives](several-drives.md), [witnessed writes](witnessed-writes.md), [what those cost](cost-of-durability.md) |
-| The masters | [600 owners](control-plane.md), [many masters](many-masters.md), [a master's threads](master-threads.md), [lanes](lanes.md), [overload and stalls](masters-overload.md), [lost leases](lost-leases.md), [slow masters](slow-masters.md), [who leads](who-leads.md), [steady masters](steady-masters.md), [one leader for a small fleet](one-leader.md), [load shedding](load-shedding.md), [what Raft costs](raft-costs.md), [snapshots in place](snapshots-in-place.md), [the full rate](full-rate.md), [fewer frames and leaders](few-leaders.md), [their earlier figures](earlier-scaling.md), [cheap failovers](cheap-failovers.md), [chains](chains.md), [tags](tags.md), [splitting Node and Leader](splitting-consensus.md), [the record's shape](shape-of-the-record.md), [committing runs](committing-runs.md), [55 bytes a key](table-of-runs.md) |
+| The masters | [600 owners](control-plane.md), [many masters](many-masters.md), [a master's threads](master-threads.md), [lanes](lanes.md), [overload and stalls](masters-overload.md), [lost leases](lost-leases.md), [slow masters](slow-masters.md), [who leads](who-leads.md), [steady masters](steady-masters.md), [one leader for a small fleet](one-leader.md), [load shedding](load-shedding.md), [what Raft costs](raft-costs.md), [snapshots in place](snapshots-in-place.md), [the full rate](full-rate.md), [fewer frames and leaders](few-leaders.md), [how many shards](how-many-shards.md), [their earlier figures](earlier-scaling.md), [cheap failovers](cheap-failovers.md), [chains](chains.md), [tags](tags.md), [splitting Node and Leader](splitting-consensus.md), [the record's shape](shape-of-the-record.md), [committing runs](committing-runs.md), [55 bytes a key](table-of-runs.md) |
 | Several cards | [cards for TCP](several-cards.md) |
 | Sealed links | [sealing](sealing.md), [renewing TLS keys](renewing-tls-keys.md), [encrypted figures](encrypted-figures.md), [encrypted restores](encrypted-restores.md), [faster saves](faster-saves.md), [the review](review-of-sealing.md) |
 | Mirrors | [the feed](mirrors.md), [their tables](mirror-tables.md), [asking them](asking-mirrors.md), [links for questions](question-links.md), [models and the simulator](checking-mirrors.md), [uses](mirror-uses.md), [measuring them](measuring-mirrors.md), [the review](review-of-mirrors.md), [the check](check-of-mirrors.md) |

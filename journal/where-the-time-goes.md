@@ -115,6 +115,20 @@ mirrors two fifths of the questions. It also sets the pace of a repair, with 256
 In the overload the masters used 16% of their cores, and sent 74,000 to 80,000 packets a second, about
 [what their tunnels carry](full-rate.md#on-separate-machines). Leaders moved 33 times. Saves went on at 16,000 to 19,000 puts a second.
 
+## Beside memcached
+
+Forty-eight hosts of one core each had twice that load, with no `match`. The two stores ran in turn, with three seeds, and
+were timed for 50 s. Both encrypt. TCP gave a host about 90 MB/s.
+
+| Each run | Restore | Save | Bare round trip | Byte hits; the ideal's are 81, 84, 81% | Cores of daemons and workers |
+|---|---|---|---|---|---|
+| poolkv, two copies | 9, 87; 13, 129; 12, 109 | 20, 163; 30, 225; 25, 188 | 2.2, 26; 2.5, 40; 2.6, 31 | 80, 84, 81% | 5.1 to 5.4, and 2.4 for masters |
+| memcached, one copy | 33, 300; 5,100, 6,200; 1,100, 5,400 | 11, 160; 17, 1,100; 24, 740 | 2.9, 54; 2.9, 62; 4.0, 95 | 53, 44, 51% | 4.9 to 5.9 |
+
+memcached has no local hits, against poolkv's 37%, so the servers with the busiest prompt's blocks send them to everybody.
+In the last two runs the busiest had no idle time left. **That flatters poolkv**, since a real card would carry this load. So
+do the hits: memcached had only 48 MiB a server, of which each size class most likely kept pages for itself.
+
 ## With runs
 
 **The question.** Do [runs](runs.md) move the knee? And is it the busy shard that sets it, or the tunnels' packets?
