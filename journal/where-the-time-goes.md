@@ -10,13 +10,14 @@ One machine cannot say. No fleet of over 100 owners has run there with TLS, sinc
 A rehearsal on 20 hosts showed what the machines can carry. Their network is tunnelled through their own cores: TCP moves
 about 117 MB/s, and a bare round trip takes 2 ms at the median and 50 at the p99. So the blocks are a sixteenth of the real size.
 
-**The answer is yes.** No block of 29 million was wrong, and no daemon ended by itself. No fault raised the other hosts'
-p99 over its phase by more than a quarter. A typical restore takes twice its limit. What gives first is one shard, which
+**The answer is yes.** No block of 70 million was wrong, and no daemon ended by itself. No fault doubled the other hosts'
+p99 over its phase: the most was 1.8 times calm's. A typical restore takes twice its limit. What gives first is one shard, which
 holds half of all values.
 
 ## The fleet
 
 `python3 -m bench.fleet` ran it, at the first build of 0.4 with mirrors and sealed links. Each figure is from one run.
+[A second fleet](#with-runs) had runs.
 
 | | |
 |---|---|
@@ -131,4 +132,65 @@ do the hits: memcached had only 48 MiB a server, of which each size class most l
 
 ## With runs
 
-**The question.** Do [runs](runs.md) move the knee? And is it the busy shard that sets it, or the tunnels' packets?
+**The question.** Do [runs](committing-runs.md) move the knee? And is it the busy shard that sets it, or the tunnels' packets?
+
+**Runs do not move it, and the busy shard sets it.** A save in `chat` has two or three blocks, so there is little to join. With
+the values spread over the shards, the same fleet saves 1.7 to 2 times as many puts in an overload. Then all tunnels are full.
+
+This was a second fleet of the same shape, with runs and the packed table. Its machines were faster, and lost 7% of their time,
+so **its waits do not compare with the first's**. TCP gave an owner 32 MB/s.
+
+| Phase | Restore | On sound hosts | Limit | Bare round trip | Save | Byte hits | Reads by masters | Puts refused |
+|---|---|---|---|---|---|---|---|---|
+| Fill | 22, 206 | 21, 91 | 6, 48 | 2.0, 41 | 38, 391 | 75% | 55% | 0 |
+| **Calm** | **18, 179** | **17, 74** | **11, 69** | 1.9, 36 | 27, 180 | 81% | 47% | 0 |
+| A master is killed | 21, 197 | 19, 104 | 11, 80 | 2.0, 39 | 35, 268 | 80% | 45% | 0 |
+| It returns | 14, 130 | 13, 68 | 10, 85 | 1.9, 30 | 28, 312 | 80% | 19% | 0.04% |
+| A zone of 60 is killed | 14, 181 | 13, 64 | 9, 86 | 1.9, 47 | 26, 179 | 77% | 16% | 0 |
+| It returns, empty | 15, 323 | 14, 60 | 9, 87 | 2.0, 77 | 22, 194 | 78% | 32% | 0.10% |
+| *Another run:* 400 hosts, calm | 10, 168 | 8, 56 | | 2, 36 | 27, 178 | 72% | 5% | 0 |
+| 200 more join at once, with their workers | 20, 205 | 18, 84 | | 2, 45 | 35, 665 | 77% | 25% | 0 |
+
+| Seconds until | Half | 90% | The last |
+|---|---|---|---|
+| The owners are ready | 3.9 | 4.1 | 4.2 |
+| A pool is 90% full | 30 | 32 | 96 |
+| A zone's copies are repaired | 9 | 17 | 33 |
+| The returned owners are ready | 2.7 | 2.8 | 2.9 |
+| 200 new owners are ready | 1.5 | 1.6 | 1.6 |
+
+A typical restore spent 9 ms in its `match`, and then 6 in a lookup and 5 in the transfer. The hosts computed for 12% of their
+time, sent for 17% and were idle for 63%. The slowest tenth lost 34% to their hypervisors. A save took 14 bare round trips.
+
+These three ran in turn on that fleet, **once each**, and with no `match`. The last is a trial in which a chain's tags
+change at every power of two up to 64. That suits a prompt of two blocks, and so shows what the busy shard costs. It is no cure.
+
+| | Before runs | With runs | With runs, and spread |
+|---|---|---|---|
+| Values on the fullest mirror | 51% | 51% | 4% |
+| Calm: restore | 10, 170 | 12, 165 | 12, 189 |
+| Calm: save; puts refused | 48, 1,810; 8.5% | 53, 1,560; 1.5% | 34, 526; 0 |
+| One new prefix for all | 103, 305 | 96, 259 | 160, 1,020 |
+| Twice the load: restore | 16, 237 | 14, 192 | 14, **3,600** |
+| Twice the load: save; puts refused | 85, 323; 0 | 36, 369; 0 | 678, 4,370; 11% |
+| 4 times: thousands of puts saved a second; refused | 47; 69% | 43; 71% | **72**; 28% |
+| 8 times: the same | 54; 88% | 40; 91% | **79**; 76% |
+| 8 times: restore | 46, 3,550 | 72, 1,190 | 67, 5,180 |
+| 8 times: thousands of packets a second, from the least and the most busy master | 37, 125 | 36, 143 | 91, 110 |
+| 8 times: the masters' cores, of 40 | 6.4 | 6.1 | 7.5 |
+
+The knee is higher than in the first fleet also before runs, so that gain is the machines', and the missing `match`'s.
+Whether runs save fewer puts in an overload, or the hypervisors took more, one run cannot say.
+
+## What stands in the way
+
+- **A common prompt fills one shard.** Any rule that goes by a run's first block leaves the rest of that run, in every
+  conversation, in its prompt's shard. With a prompt of 70 blocks and answers of 5, that is all of them under both rules. And
+  `chain_keys` is released, and must give the same keys for good. So one shard has to carry half of a fleet's puts and questions.
+- **Far more than 1% of reads needed a master:** 5 to 47% in calm. A miss needs both mirrors, which are late after a few
+  milliseconds, and this network's p99 is ten times that.
+- **Up to 8.5% of puts were refused in calm**, in two runs of nine, against an aim of 0.1%. That was not traced. In the trial's
+  phase at twice the load, a master lost 60% of its cores to the hypervisor for 15 s, and kept its ten shards.
+- **Once, new prompts stalled most hosts.** In the first 4 s of that phase, 19,500 restores on 358 hosts took over a second, in the
+  transfer or queued behind it. We suspect a starved holder or relay of a hot block. That was not traced either.
+- **The machines.** Their links and their stolen time set the p99 here, so these runs cannot show a restore under 1 ms.
