@@ -80,9 +80,8 @@ The synthetic owners' puts took 141/355.
 
 **With the lookups too, saves got worse.** In [three rounds](../docs/results.md#the-masters) at `27873c63`, `control` made only 150,000, 155,000 and 127,000 of
 its 300,000 puts a second, with 175,000, 159,000 and 186,000 refusals (waited: 42, 4.1 and 203 s). Release 0.3's page has 300,000 and 72, and one run at
-`529e4807` had 297,000 and 6,557. The masters now use 8.6 cores, and then used 16 or 17. The cause has not been traced.
-Our guess is the mirrors: 24 real owners on shared cores get the questions of 96, and a put awaits one. With only the writes, the same masters refused 4,530 puts a
-second. If the guess holds, the benchmark overstates it, but readers that overload a shard's mirrors do hold up its saves. Give the mirrors cores of their own to tell.
+`529e4807` had 297,000 and 6,557. The masters now use 8.6 cores, and then used 16 or 17. We guessed that the mirrors were short of cores, and that puts awaited them.
+That was wrong: [the leaders were shedding](measuring-runs.md#why-saves-were-refused).
 
 ## What the figures leave out
 

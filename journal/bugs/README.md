@@ -452,6 +452,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1130: an owner that heard of mirrors before it heard of the finish aborted](1130-mirrors-before-the-format.md)
 - [Bug 1131: an owner that had not heard of the finish saved what the mirrors would miss](1131-a-save-before-the-format.md)
 - [Bug 1140: a renewal passed the news of a key in doubt](1140-news-of-a-key-in-doubt.md)
+- [Bug 1180: a busy leader dismisses healthy mirrors](1180-busy-leader-dismisses-mirrors.md)
+- [Bug 1181: one table too many costs an owner all of its tables](1181-one-table-too-many.md)
 - [Bug 1240: the advice for a missing drive destroys sound copies](1240-advice-for-a-missing-drive.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
