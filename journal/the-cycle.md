@@ -34,3 +34,6 @@ daemon that wakes waits out the loop's slice, about a dozen times for each put. 
 So nothing that only computes now shares a core with a real cluster. It all runs first, on all cores. No test's limit changed, and
 the longest of those tests takes 100 s with 14 on four cores. `cores_test` has only one thread, so ThreadSanitizer no longer runs it,
 which had taken 16 minutes.
+
+The cluster tests also filled their eight cores, 30 at a time, so that masters stood still. They now have all of `make test`'s cores, and the fault
+scenarios follow them.

@@ -100,7 +100,10 @@ def test_drives_that_are_swapped_between_hosts_are_left_as_they_are(start_cluste
     boot(fleet.owners)
     for owner in fleet.owners:
         wait_until(lambda: "it belongs to the owner" in owner.log(), "it is refused")  # noqa: B023
-    wait_until(lambda: drive_reports(fleet)[0]["state"] == "unusable", "the status says so")
+    wait_until(
+        lambda: any(first["state"] == "unusable" for first in drive_reports(fleet)[:1]),
+        "the status says so",
+    )
 
     cut_power(fleet, fleet.owners)
     for owner, drives in zip(fleet.owners, own, strict=True):

@@ -3,8 +3,10 @@
 import shutil
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from socket import create_connection
 
 import pytest
 
@@ -155,6 +157,14 @@ def container() -> list[str]:
     return command
 
 
+def has_left_its_ports(owner: Node) -> bool:
+    for address in (owner.address, owner.http):
+        host, port = address.rsplit(":", 1)
+        with suppress(ConnectionError), create_connection((host, int(port))):
+            return False
+    return True
+
+
 def check_waits(fleet: Cluster, owners: list[Node], words: str) -> None:
     """The operator then takes the setting back."""
     for owner in owners:
@@ -166,6 +176,7 @@ def check_waits(fleet: Cluster, owners: list[Node], words: str) -> None:
     for owner in fleet.owners:
         owner.crash()
     for owner in fleet.owners:
+        wait_until(partial(has_left_its_ports, owner), "its container has ended too")
         owner.restart()
     assert contents(fleet.owners[0], PINS) == PINS
 
