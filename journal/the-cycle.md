@@ -31,9 +31,9 @@ means on four cores under Linux 7.3, with one master and two owners:
 Each daemon has a session of its own, and so a scheduling group. We believe that idle priority counts only within a group, so that a
 daemon that wakes waits out the loop's slice, about a dozen times for each put. A lower weight does not shorten that slice.
 
-So nothing that only computes now shares a core with a real cluster. It all runs first, on all cores. No test's limit changed, and
+So nothing that only computes now shares a core with those tests, or with a fault scenario. It all runs first, on all cores. No test's limit changed, and
 the longest of those tests takes 100 s with 14 on four cores. `cores_test` has only one thread, so ThreadSanitizer no longer runs it,
 which had taken 16 minutes.
 
-The cluster tests also filled their eight cores, 30 at a time, so that masters stood still. They now have all of `make test`'s cores, and the fault
-scenarios follow them.
+The cluster tests also filled their eight cores, 30 at a time, so that masters stood still. They now have 16, and the fault
+scenarios the other 16. The engines' tests mostly compute, and have never failed beside idle work, so they run in the first part.
