@@ -77,7 +77,6 @@ def lost_to_a_power_cut(fleet: Cluster, keys: list[str]) -> list[str]:
     for owner in fleet.owners:
         (owner.disk / "link").unlink(missing_ok=True)
     boot(fleet.owners)
-    # A get ends in `Retry` if its holders are still down after two seconds.
     wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "the owners serve")
     found = contents(fleet.owners[0], keys)
     return [key for key in keys if found[key] != PINS[key]]

@@ -1,11 +1,14 @@
 """Bug 165: a block whose holders are all dead is not promised, and can be saved again."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
 import poolkv
 from harness import PATIENCE, metric, put_eventually, read, wait_until
+from reboots import Start, boot
 
 
 @pytest.mark.parametrize("ending", ["they return", "it is saved again"])
@@ -45,3 +48,19 @@ def test_only_exact_calls_count_a_block_that_has_no_live_holder(start_cluster, e
                     store.get("head", timeout=0.1)
         wait_until(lambda: store.match(["head"], exact=False) == 1, "it is a hit")
         assert read(store, "head") == b"block"
+
+
+def test_a_get_waits_for_a_holder_that_restarts_slowly(start_cluster: Start) -> None:
+    """Bug 1270."""
+    cluster = start_cluster(masters=1, owners=2, replicas=1, pool_mib=16)
+    writer = cluster.connect(0)
+    put_eventually(writer, "key", b"value")
+    holder, reader = sorted(cluster.owners, key=lambda o: o.name not in writer.where("key").owners)
+    wait_until(lambda: metric(holder, "pool_kept"), "the pool is kept")
+    holder.stop_for_restart()
+
+    with reader.connect() as store, ThreadPoolExecutor() as threads:
+        found = threads.submit(read, store, "key")
+        time.sleep(4)  # Twice as long as a get bears with a holder that is present, and fails.
+        boot([holder])
+        assert found.result() == b"value"
