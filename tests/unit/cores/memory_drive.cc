@@ -33,6 +33,12 @@ void MemoryDrive::detach() {
   is_opening_ = false;
 }
 
+void MemoryDrive::cut_power() {
+  for (const owner::DiskRowId row : std::exchange(unsynced_, {})) {
+    clear(row);
+  }
+}
+
 const DiskRow* MemoryDrive::row_of(const Digest& key) const {
   const auto found =
       std::ranges::find(rows_, key, [](const DiskRow& row) { return row.value.key; });
@@ -50,6 +56,7 @@ void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
     }
     clear(row.id);
     rows_.push_back(row);
+    unsynced_.push_back(row.id);
     unreadable_ = row.value.id == unreadable_ ? WriteId{} : unreadable_;
     return DiskResult::kDone;
   };
@@ -76,6 +83,7 @@ void MemoryDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
     }
     label_ = label;
     ++syncs_;
+    unsynced_.clear();
     return DiskResult::kDone;
   };
   under_way_.push_back({id, /*uses_pool=*/false, run, /*is_write=*/false, /*is_sync=*/true});

@@ -15,6 +15,7 @@ class MemoryDrive : public owner::Drive {
   bool work_for(owner::Owner& core, owner::DriveId id, Time now);
   // Its owner has ended, and with it all that was under way.
   void detach();
+  void cut_power();  // It forgets the rows that were written since its last sync.
 
   void set_hanging(bool hangs) { hangs_ = hangs; }
   void set_holding_writes(bool holds) { holds_writes_ = holds; }
@@ -56,6 +57,7 @@ class MemoryDrive : public owner::Drive {
 
   std::vector<WriteId> values_by_page_;
   std::vector<owner::DiskRow> rows_;
+  std::vector<owner::DiskRowId> unsynced_;
   owner::DiskLabel label_;
   uint64_t syncs_ = 0;
   std::vector<Operation> under_way_;

@@ -215,6 +215,89 @@ TEST_F(SeveralDrives, OneThatIsLostIsEmptiedAndTheOwnerStopsWithoutIt) {
   EXPECT_EQ(disk().copies, copies);
 }
 
+TEST_F(SeveralDrives, OneThatHangsAsTheDiskClosesCostsNothingInAPowerCut) {
+  put_more(8);
+  lose_second_owner();
+  rig_.drive(0, 0).set_hanging(true);
+  rig_.pass(3s);  // So it counts as lost before the stop has lost its patience.
+  ASSERT_TRUE(goes(0, 60s));
+  std::ranges::for_each(rig_.drives(0), &MemoryDrive::cut_power);
+  EXPECT_EQ(count_written(1), last_);
+  boot_on({rig_.drive(0, 1), rig_.drive(0, 2)});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, NoRowLeavesALostOneWhileTheDiskCloses) {
+  put_more(8);
+  lose_second_owner();
+  const size_t rows = rig_.drive(0, 0).rows().size();
+  rig_.drive(0, 0).set_hanging(true);
+  rig_.pass(3s);
+  EXPECT_FALSE(goes(0, 9s));
+  EXPECT_EQ(rig_.drive(0, 0).rows().size(), rows);
+}
+
+TEST_F(SeveralDrives, OneThatIsWrittenAfterItsClosingSyncIsSyncedAgain) {
+  put_more(8);
+  lose_second_owner();
+  rig_.drive(0, 0).set_holding_syncs(true);
+  ASSERT_FALSE(goes(0, 2s));
+  ASSERT_TRUE(rig_.drive(0, 1).label().is_closed_cleanly);
+
+  // The scrub finds these, and they are written again from memory.
+  for (MemoryDrive& drive : rig_.drives(0)) {
+    drive.set_holding_writes(true);
+  }
+  for (const owner::DiskRow& row : rig_.drive(0, 1).rows()) {
+    rig_.drive(0, 1).damage(row.value.id);
+  }
+  ASSERT_TRUE(within(5s, [&] { return rig_.drive(0, 1).rows().empty(); }));
+  rig_.drive(0, 0).set_holding_syncs(false);
+  ASSERT_FALSE(goes(0, 500ms)) << "it has gone with its writes under way";
+  for (MemoryDrive& drive : rig_.drives(0)) {
+    drive.set_holding_writes(false);
+    drive.set_holding_syncs(true);
+  }
+  ASSERT_FALSE(goes(0, 500ms)) << "it has gone with its writes unsynced";
+  for (MemoryDrive& drive : rig_.drives(0)) {
+    drive.set_holding_syncs(false);
+  }
+  ASSERT_TRUE(goes(0));
+  EXPECT_EQ(count_written(), last_);
+}
+
+// These two show bug 1263. test_several_drives.py runs them, and expects the loss.
+TEST_F(SeveralDrives, DISABLED_AMovedRowOutlastsAPowerCutBeforeItsSync) {
+  put_more(8);
+  lose_second_owner();
+  rig_.drive(0, 0).set_hanging(true);
+  ASSERT_TRUE(within(20s, [&] { return count_written(1) == last_; }));
+  rig_.drive(0, 0).set_hanging(false);
+  std::ranges::for_each(rig_.drives(0), &MemoryDrive::cut_power);
+  rig_.restart(0);
+  rig_.pass(10s);
+  EXPECT_EQ(count_readable(), last_) << "last copies are lost";
+}
+
+TEST_F(SeveralDrives, DISABLED_ALateOneKeepsARowThatAFailedOneHasToo) {
+  put_more(8);
+  lose_second_owner();
+  MemoryDrive failed = rig_.drive(0, 0);  // It takes no clears from here on.
+  failed.spoil_sector(failed.rows().back().value.id);
+  rig_.drive(0, 0).set_hanging(true);
+  ASSERT_TRUE(within(20s, [&] { return count_written(1) == last_; }));
+  rig_.pass(3s);
+  rig_.drive(0, 1).set_hanging(true);
+  rig_.drive(0, 2).set_hanging(true);
+  boot_on({failed, rig_.drive(0, 1), rig_.drive(0, 2)});
+  rig_.pass(4s);
+  rig_.drive(0, 1).set_hanging(false);
+  rig_.drive(0, 2).set_hanging(false);
+  rig_.pass(10s);
+  EXPECT_EQ(count_readable(), last_) << "last copies are lost";
+}
+
 TEST_F(SeveralDrives, ALostOneKeepsTheRowsThatNobodyElseHas) {
   put_more(2 * kInAPool);
   lose_second_owner();
