@@ -456,6 +456,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1181: one table too many costs an owner all of its tables](1181-one-table-too-many.md)
 - [Bug 1240: the advice for a missing drive destroys sound copies](1240-advice-for-a-missing-drive.md)
 - [Bug 1260: rows move after the closing sync](1260-rows-move-after-the-closing-sync.md)
+- [Bug 1262: an heir's record forgets its keeper's place](1262-an-heir-forgets-its-keepers-place.md)
 - [Bug 1270: a get gives up while its only holder restarts](1270-a-get-gives-up-on-a-reboot.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)

@@ -69,6 +69,19 @@ TEST_F(HeirsTest, AnHeirTakesItsPredecessorsPlaceOnce) {
   EXPECT_EQ(shard_.missing_copies(), 0);
 }
 
+TEST_F(HeirsTest, TheKeepersPlaceOutlastsHeirsThatNeverReport) {
+  root_.raise_format(Format::k13);
+  const protocol::KeeperPlace place{.is_known = true, .socket = "/run/keeper", .folder = 7};
+  order(SetPool{a_, {.id = kPoolOfA, .keeper = place}});
+  const auto place_of = [&](Incarnation run) {
+    const auto& members = root_.facts().members;
+    return *std::ranges::find(members, run, &protocol::Member::incarnation)->pool->keeper;
+  };
+  EXPECT_EQ(place_of(start("a", kPoolOfA)), place);
+  EXPECT_EQ(place_of(start("a", kPoolOfA)), place);
+  EXPECT_FALSE(place_of(start("a", PoolId{13})).is_known);
+}
+
 TEST_F(HeirsTest, AValueThatHasEndedIsNotReclaimed) {
   const protocol::Put later{{kValuesKey, {c_, 1}}, {a_, b_}};
   apply(later);

@@ -27,7 +27,8 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
           .last_id = pool,
           .unused_disk = predecessor.pool->unused_disk,
           .disk_mark = predecessor.pool->disk_mark,
-          .shares_unread = predecessor.pool->shares_unread};
+          .shares_unread = predecessor.pool->shares_unread,
+          .keeper = predecessor.pool->keeper};
 }
 
 bool leaves_disk_behind(const protocol::Register& successor, const protocol::Member& predecessor) {
