@@ -60,7 +60,8 @@ of their own.
 ## What is left open
 
 - If two drives have rows of one value, the one with the newer label wins. That row may be torn, if the power failed within a
-  second of its move off a lost drive. The copy is then repaired from another holder.
+  second of its move off a lost drive. The copy is then repaired from another holder, if there is one.
+  [Bug 1263](bugs/1263-one-row-while-a-value-moves.md) has two more such cases.
 - At a start, the drives that are open wait for one that hangs for as long again as they took, and two seconds. It is used
   if it opens later.
 - A drive that returns unclosed after most masters have restarted asks for `poolkv reclaim-disks`, until no record needs it.

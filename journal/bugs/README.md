@@ -19,6 +19,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1040: a container hides the keeper](1040-a-hidden-keeper.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
+- [Bug 1263: a value has one row while it changes drives](1263-one-row-while-a-value-moves.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
