@@ -64,3 +64,17 @@ So a test whose node had ended by itself could kill another test's. The harness 
 `test_credentials_are_replaced_in_three_rounds` failed under ThreadSanitizer whenever the machine was slow, in 8 runs of 8 on four cores.
 An owner that stays away for two seconds is summoned on a thread, which the master joined only at its next summons, and so not at
 its exit. That thread is now detached. The harness says with which status a daemon has ended, and shows its log.
+
+## Two that are traced, and not yet cured
+
+Each failed once, with 36 tests on 12 cores. Injected stalls show both causes in older commits too, and neither loses a value.
+
+| Test | The cause |
+|---|---|
+| `test_a_restart_causes_no_bad_copy_and_no_repair` | Bug 1275. While its disk opens, an heir hands back victims that no disk ever had, and they are repaired. |
+| `test_a_rolling_restart_evicts_only_what_cannot_fit` | Bug 1276, by inference. If the only owner with room stalls, a drain evicts elsewhere. |
+
+[A patch](two-stalls-of-restarts.patch) cures both, and has their tests and stories. It changes the kept table and the choice of repairs' targets, and
+has not met `cores_test`, the sabotage tests or an upgrade from 0.3, so it is not merged.
+
+`test_masters_are_added_replaced_and_removed` failed in the same run, while its masters stood still for up to 0.5 s at a time.

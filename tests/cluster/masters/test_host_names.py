@@ -35,7 +35,7 @@ def point_names(hosts):
         yield point
 
 
-@pytest.mark.parametrize("first", ["127.0.1.99", "10.77.0.1"], ids=["refuses", "has no route"])
+@pytest.mark.parametrize("first", ["127.0.1.99", "192.0.2.1"], ids=["refuses", "has no route"])
 def test_every_address_of_a_name_is_tried(hosts, point_names, first):
     """Bug 910. The master is at the last, which is the only one of its kind."""
     (hosts.dir / "hosts").write_text(f"{first} kv-a\n::1 kv-a\n")
