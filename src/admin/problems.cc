@@ -216,9 +216,9 @@ void check_members(const FleetStatus& status, Problems& found) {
       in_doubt, found);
   name_some(
       "owners whose copies are awaited, but that cannot read the disks of their last runs (mount "
-      "or mend each drive as its log says and restart its owner. If one is gone for good, take one "
-      "owner at a time: `poolkv drain` it first, which saves what its other drives have, and only "
-      "then give the rest up with `poolkv remove --force`)",
+      "or mend each drive as its log says and restart its owner. If one is gone for good, `poolkv "
+      "drain` that owner first, which saves what its other drives have. Only then, and one owner "
+      "at a time, give the rest up with `poolkv remove --force`)",
       unread, found);
   name_some("owners of another fleet", status.foreign_owners, found);
   name_some("owners that have not managed to join", status.joining_owners, found);
