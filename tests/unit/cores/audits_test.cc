@@ -109,7 +109,7 @@ TEST(AuditsInDoubt, AValueThatWasGrantedAgainIsRevokedBeforeItsEndIsTold) {
   const Digest key{5, 5};
   Rig rig(3);
   ASSERT_TRUE(rig.put_and_get(key));
-  ASSERT_TRUE(rig.put_and_get(key));  // It leaves a tombstone, so the next leader doubts the key.
+  ASSERT_TRUE(rig.put_and_get(key));  // It leaves a tombstone.
   const auto holds = [&](size_t host) {
     return std::ranges::any_of(rig.owner(host).copies().by_slot(), [&](const owner::Copy& copy) {
       return copy.value.key == key && copy.role == owner::Role::kSaved && copy.published &&
@@ -117,6 +117,20 @@ TEST(AuditsInDoubt, AValueThatWasGrantedAgainIsRevokedBeforeItsEndIsTold) {
     });
   };
   rig.machine(kShard).follow();
+  // A snapshot does not say that the key has settled, so a leader that starts from one doubts it.
+  std::vector<Bytes> chunks(1);
+  auto snapshot = rig.machine(kShard).snapshot();
+  rig.pass(1ms);  // The writer freezes its table.
+  while (snapshot->next(chunks.back())) {
+    chunks.emplace_back();
+  }
+  snapshot.reset();
+  chunks.pop_back();
+  const auto restoration = rig.machine(kShard).restore();
+  for (const Bytes& chunk : chunks) {
+    ASSERT_TRUE(restoration->add(chunk));
+  }
+  ASSERT_TRUE(restoration->finish());
   rig.machine(kShard).lead(Term{3}, rig.now());
   const size_t holder = holds(1) ? 1 : 2;
   const size_t other = 3 - holder;

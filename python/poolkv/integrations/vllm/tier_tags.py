@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 from vllm.v1.kv_offload.base import OffloadKey, ReqContext, get_offload_group_idx
-from vllm.v1.kv_offload.config import OffloadingConfig
 
 from poolkv import tag_index
 from poolkv.integrations._cache import TAG_BYTES
@@ -12,7 +13,7 @@ from poolkv.integrations._cache import TAG_BYTES
 class ChunkTags:
     """Of one request. Use it on the scheduler's thread, which changes the request's keys."""
 
-    def __init__(self, config: OffloadingConfig, request: ReqContext) -> None:
+    def __init__(self, config: Any, request: ReqContext) -> None:
         self._chunk_tokens = {
             group.group_id: group.tokens_per_block * config.cache.blocks_per_chunk
             for group in config.groups

@@ -10,9 +10,12 @@ namespace {
 
 // A run goes into the log as it is, so its size must be bounded here.
 bool is_sound(const protocol::ShardRequest& request) {
-  const Overloaded has_its_blocks{
-      []<protocol::IsRun Run>(const Run& run) { return is_well_formed(run); },
-      [](const auto& /*single*/) { return true; },
+  const auto has_its_blocks = []<class Body>(const Body& body) {
+    if constexpr (protocol::IsRun<Body>) {
+      return is_well_formed(body);
+    } else {
+      return true;
+    }
   };
   return acts_for_its_owner(request) && std::visit(has_its_blocks, request.body);
 }
