@@ -56,7 +56,8 @@ class HandoversTest : public testing::Test {
     return handover != nullptr ? handover->formers : Owners{};
   }
   Owners holders() const {
-    const auto named = protocol::named(state_.records().find(kMoving)->holders);
+    const auto record = state_.records().find(kMoving);
+    const auto named = protocol::named(record->holders);
     return {named.begin(), named.end()};
   }
 

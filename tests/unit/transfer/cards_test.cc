@@ -108,6 +108,8 @@ class Host : public TestOwner {
     }
   }
 
+  ~Host() override { transport().stop(); }  // Its threads must not see the object change its type.
+
   void plug(size_t card) { transport().accept_from(listen_as_new_peer(addresses_[card]).first); }
   void meet(const Host& other) {
     transport().learn_cards(other.peer().incarnation, other.addresses_);
