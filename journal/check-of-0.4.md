@@ -33,7 +33,7 @@ The new scenarios can fail. Without `guard-removals`, the first lost 1,966 value
 In `bad-drives` 32005, an owner's disk failed, and it got SIGTERM. Within a second, three other disks were damaged. The owner still ran after 120 s, and logged that it stayed for 32 values, and at last for one.
 
 That one was an unpinned block whose other copy had been found bad. It was repaired under a second after the owner had been killed and started with its disk mounted again. So the failed disk had its last good copy,
-and [an owner stays for that](../docs/guarantees.md#when-an-owner-stops). The checker's operator mends a disk only after the stop, so each waited for the other. The count fell as the load evicted values.
+and [an owner stays for that](../docs/operating/changes.md#stop-an-owner). The checker's operator mends a disk only after the stop, so each waited for the other. The count fell as the load evicted values.
 
 We take the checker's expectation to be wrong here, but left it as it is, so the violation stands and can recur. As strict a replacement would mend the disk of an owner that says that it stays, and then demand the stop.
 The stay did not save that copy, which was on the disk anyway, and the log advises masters and room, which would not have helped. Whether 0.3 stays too was not tried.

@@ -12,7 +12,7 @@ restart would be two or three changes of members in each of 49 groups. After a p
 is left to make them, so recovery would have to rewrite the members by force, and a crash in the
 middle of that leaves disks that disagree about who the members are.
 
-**The same id, and a floor** ([docs/internals/consensus.md](../docs/internals/consensus.md)). This is what was built. A
+**The same id, and a floor** ([spec/consensus.md](../spec/consensus.md)). This is what was built. A
 rejoin changes nothing in the group but for one empty entry. Recovery writes nothing of its own and
 ends in an ordinary election, so a crash at any point just starts it again. No vote is ever written
 to disk, since a replica counts its vote as spent in the term that it starts in.

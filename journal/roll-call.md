@@ -17,7 +17,7 @@
 
 ## The four rules
 
-1. [The roll call](../docs/internals/consensus.md#the-roll-call) of disks, owners and entries (17e6398c).
+1. [The roll call](../spec/consensus.md#the-roll-call) of disks, owners and entries (17e6398c).
 2. The network carries no order that the root's log does not commit. `recover` goes through the data folder, and a new format takes the place of `reset`.
 3. Histories never merge. The status names both sides of a fork, and a person ends one.
 4. [A stopping owner](../spec/owners.md#stopping-an-owner) goes only on current records (9b9617e8).

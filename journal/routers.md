@@ -76,7 +76,14 @@ itself, so ours go straight to its publisher. The tier has none: vLLM describes 
 is over by then.
 
 SGLang's hook asks a backend to name itself in `ownership`, and tells routers to skip owners that they do not know. The
-events would then be of no use, so they carry only a medium of their own. No real router has been tried.
+events would then be of no use, so they carry only a medium of their own.
+
+## Real routers
+
+One later trial gave vLLM's events to two real routers, and no test repeats it. vllm-router 0.2.0, which takes whole
+`sha256_cbor` hashes, chose the holder in 8 of 8 requests. Dynamo's indexer, which takes only integers, credited the pool
+as `cpu`. After an engine's restart, vllm-router credited nothing to four prompts that each still hit 1,024 tokens, since
+an engine tells only of what it has served since its start. The trial also showed [bug 919](bugs/919-removals-after-a-clear.md).
 
 ## Namespaces
 

@@ -9,7 +9,7 @@ then lost the value. With both holders dead, a put's two fresh copies were throw
 look while writes queue, and the shard, whose answer its table of decided writes could also repeat much later.
 
 **The fix.** None of them acknowledges any more. Only the owner's `Verifier` does, once every holder has read its copy during the
-call ([protocol.md](../../docs/internals/protocol.md#puts-that-find-a-value)). The shard's answer is now `KeyTaken`, and has no effect, so a put
+call ([protocol.md](../../spec/protocol.md#puts-that-find-a-value)). The shard's answer is now `KeyTaken`, and has no effect, so a put
 that is then refused has pinned nothing. The pin is a write of its own, which names the verified value.
 
 One other cure was weighed and not built: to let every save write R fresh copies. It would revoke a hot prefix on every host at each save,

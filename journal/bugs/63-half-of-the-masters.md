@@ -7,7 +7,7 @@ No answer was wrong, and no value was lost.
 **How it showed.** In a storm of faults on four masters, one lost its disk and a second restarted before the first had a successor. The other two ran
 throughout. No group had a leader 75 s later, and the status asked for `poolkv recover --without`. The documents gave that case only for a majority of restarts.
 
-**The cause.** A restarted replica [gets its floor](../../docs/internals/consensus.md#coming-back) from a commit without it, or from every voter. Two of four commit nothing,
+**The cause.** A restarted replica [gets its floor](../../spec/consensus.md#coming-back) from a commit without it, or from every voter. Two of four commit nothing,
 and the lost disk never answers. An empty disk used to stand in for it, until the fix of [bug 15](15-empty-disk-gives-up.md). The same goes for three of six.
 
 **What was tried.** Every quorum of three has one of the two that never restarted, so their word alone seemed to do for a floor. It does not. A trial model in Spin had

@@ -8,7 +8,7 @@ several pools were under 30% full. With pinned values, `poolkv wait` never passe
 **The cause.** A repair's target was chosen by the size of its pool alone. Each drain then adds the same to every owner, so the last to be restarted has up to
 2.7 times its share.
 
-**The fix.** Renewals tell the leaders each owner's room, and [the choice goes by it](../../docs/internals/protocol.md#members-silence-and-repair). Candidates are drawn one by one.
+**The fix.** Renewals tell the leaders each owner's room, and [the choice goes by it](../../spec/protocol.md#members-silence-and-repair). Candidates are drawn one by one.
 They used to be neighbours in the roster, which in a rolling restart are all full or all empty. In a rough model of the restart, the fullest pool ever reached:
 
 | Weight | 8 owners, 50% full | 70% full | 600 owners, 50% full | 70% full |

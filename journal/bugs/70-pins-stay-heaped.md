@@ -6,7 +6,7 @@
 
 **The cause.** While it was away, its copies were rightly made again on the other two. Nothing ever moved a copy off a live owner, and pins are never evicted.
 
-**The fix.** Shards' leaders [relieve an owner](../../docs/internals/protocol.md#members-silence-and-repair) that has far more pins than another, by the same orders as a repair.
+**The fix.** Shards' leaders [relieve an owner](../../spec/protocol.md#members-silence-and-repair) that has far more pins than another, by the same orders as a repair.
 A leader's figures are old, and other shards' leaders act on them too. So the target itself stops halfway, and no move makes anybody as crowded as its source was.
 
 **The test.** `test_pins_spread_again_when_an_owner_is_back`.

@@ -24,7 +24,7 @@ So the missing copies now have a walk of their own, which takes turns with that 
 The test is `test_owners_that_are_stopped_at_once_come_back_though_their_shard_has_many_pins`.
 
 **With one copy.** With R = 1 no copy is missing, so a machine that was added filled with a part of each stopping owner's pins, and freed none of them.
-Now draining owners [take turns](../../docs/internals/protocol.md#members-silence-and-repair) while room is scarce. Each leader sees from an owner's renewals how much is pinned there in all shards,
+Now draining owners [take turns](../../spec/protocol.md#members-silence-and-repair) while room is scarce. Each leader sees from an owner's renewals how much is pinned there in all shards,
 so one that has finished with the first owner waits for the others. An owner keeps its turn until its unpinned values have moved too, for which a renewal has one more field. At first it did not, and a tester
 found that the next one's pins then took their room. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
 takes longer than that to move passes for such a one, and then all move together, as before.

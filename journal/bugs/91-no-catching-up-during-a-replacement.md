@@ -6,7 +6,7 @@
 
 **The cause.** After the healing, the simulator cuts one link between masters, restarts one of them, and asks that the fleet go on, since every group keeps its majority.
 Here one did not. The hasty operator had made the root forget a master with a lost disk, which a shard still counted among its three voters. With the restart of a second,
-that shard needed [a census](../../docs/internals/consensus.md#coming-back), which must hear the voter that was about to be promoted, and that was across the cut. To wait there is right. The tool says to see that the masters reach each other.
+that shard needed [a census](../../spec/consensus.md#coming-back), which must hear the voter that was about to be promoted, and that was across the cut. To wait there is right. The tool says to see that the masters reach each other.
 
 **The fix.** That step now begins once no group counts on a lost disk, and it is a failure if that does not come about. Groups may still be moving, as before, and its demands are the same.
 With the link mended, the same seed recovers.

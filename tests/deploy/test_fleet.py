@@ -158,7 +158,7 @@ def fleet(api, nodes, scratch):
     (folder / "build").mkdir(parents=True)
     ((_, text),) = [
         each
-        for each in code_blocks("docs/operating/kubernetes.md", "Found a fleet")
+        for each in code_blocks("docs/operating/kubernetes.md", "Create a fleet")
         if each[0] == "yaml"
     ]
     values = yaml.safe_load(text)
@@ -167,7 +167,7 @@ def fleet(api, nodes, scratch):
 
     started = Fleet(api, nodes, folder)
     started.take_chart_from(DIST)
-    started.follow("Found a fleet")
+    started.follow("Create a fleet")
     started.start_engines()
     return started
 
