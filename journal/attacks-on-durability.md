@@ -1,7 +1,7 @@
 # Trying to break the rules of durability
 
-A test of [former holders](former-holders.md), [tails and charges](tails-and-charges.md), [stops](stops.md) and
-[the guard of last copies](last-copies.md), by somebody who had written none of them. It looked at the seams between
+An independent test of [former holders](former-holders.md), [tails and charges](tails-and-charges.md), [stops](stops.md) and
+[the guard of last copies](last-copies.md). It looked at the seams between
 them, and ran each suspect on real processes of this release and of 0.3.
 
 ## What broke

@@ -1,6 +1,6 @@
 # The tests that disks, tags and kept leases changed
 
-Somebody who had written none of them read every test and model that lost or changed a line after 1247d19c.
+An independent review read every test and model that lost or changed a line after 1247d19c.
 
 | Test | What had changed | Verdict |
 |---|---|---|
@@ -37,7 +37,7 @@ None of the five touches a scenario without disks. Three other changes to the si
 
 ## The tests that 0.3 changed
 
-Somebody who had written none of them read every test, model and promise that lost or changed a line after 77d5f522, and four later changes to new tests.
+An independent review read every test, model and promise that lost or changed a line after 77d5f522, and four later changes to new tests.
 
 | Change | Verdict |
 |---|---|

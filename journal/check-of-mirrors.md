@@ -1,6 +1,6 @@
 # An independent check of mirrors and sealed links
 
-**The question.** Do the promises hold on real processes under load, now that owners answer lookups and links are sealed? Somebody who wrote none of that code extended
+**The question.** Do the promises hold on real processes under load, now that owners answer lookups and links are sealed? An independent check extended
 the second check, which shares no code with `tests/faults`. Its workers record what they send and get while nodes fail, and each key's record is then judged.
 
 **The answer.** There was no loss and no wrong answer in 64 runs of 40 scenarios. A block can still miss just after a failover, and two stalls are listed.

@@ -1,6 +1,6 @@
 # Reading the disk tier for old values
 
-The tier was to stay only if somebody who had not written it read it for ways in which an old value comes back.
+The tier was to stay only if an independent review read it for ways in which an old value comes back.
 **It stays.** No way was found while the masters keep their logs, and none to wrong or half-loaded bytes. One loss was
 found, and two gaps in the rules for masters on backups: [bugs 340 to 342](bugs/340-342-what-a-disk-gives-back.md).
 

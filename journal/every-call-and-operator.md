@@ -86,7 +86,7 @@ upgrades between releases.
 
 ## The check repeated
 
-Somebody who had written neither the programs nor the harness ran it again at the end, for 150 s a run, at
+A check that was independent of both the programs and the harness ran it again at the end, for 150 s a run, at
 unused seeds from 7001, with a load average of 16 to 82. The daemons changed meanwhile, so each row has other programs.
 
 | | Runs | Failed | Operations | Faults and acts |

@@ -1,6 +1,6 @@
 # A review of mirrors
 
-The simulator and random faults had tried the rules. This review read the code for what they cannot reach, by somebody who had written none of it. The runs were on four cores of a busy machine.
+The simulator and random faults had tried the rules. This independent review read the code for what they cannot reach. The runs were on four cores of a busy machine.
 
 ## Found
 

@@ -4,7 +4,7 @@
 
 Bugs 624, 684, 706, 723, 791, 792, 811 and 842 were all one question: may an owner leave a last copy on its disk? It did
 so only if nobody would take the copy, and so had to learn why nothing moved. Without masters it asked every other owner,
-once a second, whether that one had masters. Each fix added a case, and the next tester found an order of signals that
+once a second, whether that one had masters. Each fix added a case, and the next check found an order of signals that
 hung. The tests of 811 and 842 came to contradict each other: they differ only in when a signal arrives. An owner that is
 cut off cannot tell that from a fleet that is shutting down.
 

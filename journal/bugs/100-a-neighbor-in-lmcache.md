@@ -1,6 +1,6 @@
 # Bug 100: a neighbor with other pages ended a vLLM at its next hit
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** Two servers of one model's path, one in bfloat16 and one in float16, shared an LMCache server. The first died at its next hit from poolkv, or with shared memory failed every load. No token was wrong.
 

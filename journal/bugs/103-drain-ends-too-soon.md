@@ -14,5 +14,5 @@ It takes no new copies, so that stays true. The tool waits for that too.
 
 **The cost.** A report has one more field. A drain ends up to a report later, or 8 s later if such a writer stays away, since the owner then has the shard decide against the put.
 
-**What failed.** The first fix asked only an owner that was not silent. A tester cut the holder off together with the writer, and lost the values as before. So the drain of a silent owner
+**What failed.** The first fix asked only an owner that was not silent. A check cut the holder off together with the writer, and lost the values as before. So the drain of a silent owner
 now waits until it is back, and names `poolkv remove` for one that is dead: `test_a_drain_does_not_end_for_an_owner_that_cannot_say_what_it_has_taken`.

@@ -1,6 +1,6 @@
 # Bug 108: a stopping owner went on the word of a holder whose copies had moved since
 
-**Found by** a tester who read what [bug 64's fix](64-an-answer-for-no-copy.md) rested on.
+**Found by** a check that read what [bug 64's fix](64-an-answer-for-no-copy.md) rested on.
 
 **How it showed.** An owner was cut off from the masters and told to stop, and the other holder confirmed its values. That holder was drained to a third owner, which crashed.
 The first owner left at its `--drain-timeout` with the last copies, and every one of those pinned values was lost.

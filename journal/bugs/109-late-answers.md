@@ -1,6 +1,6 @@
 # Bug 109: a steady stream of late answers passed for timely ones
 
-**Found by** a tester of the core, who delayed the packets between chosen nodes.
+**Found by** a check of the core, which delayed the packets between chosen nodes.
 
 **How it showed.** In two ways, each with three masters and one fault.
 

@@ -1,6 +1,6 @@
 # Bug 110: a get joined a pull from an owner that had been fenced
 
-**Found by** a tester of the core, on a data link of 3 MB/s.
+**Found by** a check of the core, on a data link of 3 MB/s.
 
 **How it showed.** A large value was being pulled from an owner that was cut off from the masters, and that owner was removed. A get that began after `poolkv remove` had returned joined the pull, which read 14 MiB more from the removed owner.
 The bytes were the key's right value, as they must be, since their checksum is in the record.
@@ -19,7 +19,7 @@ The last depends on a race, and passed one time in four without the fix.
 **The cost.** A pull from a fenced owner runs to its end, and is then made again from another. While an owner is behind the root, so may be one from a relay that a later answer
 happens not to name. A renewal has one more field, and the wire is version 10.
 
-**Where the line is.** A tester of this fix let an earlier get's pull end while a later get was still waiting for its lookup, on a host that was cut off from the masters. The later get then took that copy.
+**Where the line is.** A check of this fix let an earlier get's pull end while a later get was still waiting for its lookup, on a host that was cut off from the masters. The later get then took that copy.
 We count that as a hit in its own host's cache, and left it: the get never waited for the fenced owner, and one that began a moment later would take the same copy, as it would any that came from an owner fenced since.
 To forbid it, a fence would have to end every copy that was ever pulled from that owner, repairs included.
 

@@ -1,6 +1,6 @@
 # Bug 111: each start of a master kept up to 8 MiB of its disk
 
-**Found by** a tester of the core, whose masters had disks of 300 MB.
+**Found by** a check of the core, whose masters had disks of 300 MB.
 
 **How it showed.** After 60 restarts, a master with 100 tiny values had 296 MiB in 62 segments. The next puts filled its disk, and it stayed stalled, also after another restart.
 

@@ -1,6 +1,6 @@
 # Bug 113: founders that spelt an address differently were not refused
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** One founder's `--masters` said `localhost` where another's said `127.0.0.1`. The root never got a leader, or one master was catching up for ever, and no log said why.
 

@@ -1,6 +1,6 @@
 # Bug 114: the status was "Healthy." while no value passed a link
 
-**Found by** a tester of the core.
+**Found by** a check of the core.
 
 **How it showed.** Large packets to and from one owner were dropped, as where jumbo frames do not match. Every put and remote get on that host failed, and `poolkv wait` passed.
 

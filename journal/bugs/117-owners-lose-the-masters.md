@@ -1,6 +1,6 @@
 # Bug 117: `add-master` made owners drop the links that could tell them of the next one
 
-**Found by** a tester of the fix of [bug 99](99-old-hosts-lose-each-other.md), of which it is the owners' half.
+**Found by** a check of the fix of [bug 99](99-old-hosts-lose-each-other.md), of which it is the owners' half.
 
 **How it showed.** The masters' hosts had been replaced once, so the running owners' own lists were out of date. Then `add-master` named a wrong port for the only master, or for all three, and was given again with the right one.
 The owners never heard of that, and every call failed for good.

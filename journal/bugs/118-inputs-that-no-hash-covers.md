@@ -1,6 +1,6 @@
 # Bug 118: some of a request's inputs were in no hash
 
-**Found by** a tester of the connectors, by reading vLLM 0.36. Going through the rest of a request then showed the embeddings.
+**Found by** a check of the connectors, by reading vLLM 0.36. Going through the rest of a request then showed the embeddings.
 
 **How it showed.** One request came with `"kv_transfer_params": {"mrope_position_delta": -7}`, which any client may send. A plain request with the same tokens, on another host, then got wrong blocks.
 So did a prompt of tokens and embeddings, after one that had a row of zeros in place of token 0, or the same bytes in another type. No fault was needed.

@@ -1,6 +1,6 @@
 # Bug 119: a store that timed out in LMCache's shared memory ended vLLM
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** With `engine_driven` transfers and `--shm-name`, LMCache's server was killed just before a store. vLLM ended `mq_timeout` later. It does so under LMCache's own connector too.
 

@@ -1,6 +1,6 @@
 # Bug 121: a model's first step changed its name
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** gpt-oss in bfloat16, on the CPU, logged `the weights changed unannounced` at its first request, with no update. Its first requests found nothing that its peers had saved, and saved nothing. With its experts on
 two engines, the server stopped at that request. No token was wrong.

@@ -1,6 +1,6 @@
 # Bug 123: a clip that a step split was computed wrongly, and saved
 
-**Found by** a tester of the engines, who tried to break the fix of [bug 98](98-a-video-and-its-sound.md).
+**Found by** a check of the engines, which tried to break the fix of [bug 98](98-a-video-and-its-sound.md).
 
 **How it showed.** A busy Qwen2.5-Omni server was shown videos with their sounds. An idle server on another host then gave wrong tokens for half of those clips. No fault was needed.
 

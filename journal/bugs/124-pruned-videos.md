@@ -1,6 +1,6 @@
 # Bug 124: a hit on a pruned video gave wrong tokens
 
-**Found by** a tester of the engines. Pruning needs a GPU, so it was shown on the CPU with one attribute of vLLM's runner set by hand.
+**Found by** a check of the engines. Pruning needs a GPU, so it was shown on the CPU with one attribute of vLLM's runner set by hand.
 
 **How it showed.** With `--video-pruning-rate`, a Qwen2.5-VL server gave wrong tokens after every hit that covered a video, even for the very same request.
 

@@ -1,6 +1,6 @@
 # Bug 125: `recover` never worked while a host ran that had missed its replacement
 
-**Found by** a tester of the fix of bug 93. It is older than that fix.
+**Found by** a check of the fix of bug 93. It is older than that fix.
 
 **How it showed.** A master's host was replaced while it was down. After a power cut that took another master for good, that former host booted too. `poolkv recover` gave its order, the groups stayed without leaders,
 and the status asked for the same order again. Nothing was lost.

@@ -1,6 +1,6 @@
 # Bug 126: logs that differed only in empty entries stopped a group
 
-**Found by** a tester of [bug 94's fix](94-backup-that-lacks-nothing.md).
+**Found by** a check of [bug 94's fix](94-backup-that-lacks-nothing.md).
 
 **How it showed.** Every master ran on a backup, and the right disks went back into those that the status named, and no others. With six masters, the root and 30 of 48 shards
 never had a leader again. Nothing was lost, and no answer was wrong.
@@ -18,7 +18,7 @@ If the backup only observed the group, its later term set a floor that no voter 
 **Tests.** `test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections`, `BackupsTest.AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups`,
 `BackupsTest.AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntriesBeforeIt`, `CensusTest.ALearnerSetsNoFloorIfTheBestVoterLacksOnlyItsEmptyEntries`, and rules 9 to 12 of [backups.pml](../../spec/backups.pml).
 
-**What that missed.** A tester of the fix found that a right disk whose idle log was exactly as long as its leader's never caught up, since no append came to show the conflict.
+**What that missed.** A check of the fix found that a right disk whose idle log was exactly as long as its leader's never caught up, since no append came to show the conflict.
 The leader now sees it for itself: `BackupsTest.AnIdleRightDiskCatchesUpWithBackupsOfAnyLength`.
 
 **The cost.** The wire changed: an answer to a census and a descent each carry one more reign.

@@ -13,7 +13,7 @@ Its own fleet then refused it for good, as a master of another. It got no vote i
 
 **The cost.** An empty disk that only the others' command lines name, and whose own names none of them, meets the fleet only after `add-master`. It had no part before that anyway. No format changed.
 
-**The second fix.** A tester of the first started a master on an empty disk, with the former address in its `--masters`. Until it had the root's state it took that list for current, and passed on the cluster id
+**The second fix.** A check of the first started a master on an empty disk, with the former address in its `--masters`. Until it had the root's state it took that list for current, and passed on the cluster id
 that it had just been told. A dialler now speaks first only if it has the root's state or is a founder, and only to the very name that the root has at that address.
 The test is `test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its_list`.
 

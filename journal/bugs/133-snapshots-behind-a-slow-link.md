@@ -1,6 +1,6 @@
 # Bug 133: a successor behind a slow link never caught up
 
-**Found by** a tester of the masters, as a lead, and shown on real processes afterwards.
+**Found by** a check of the masters, as a lead, and shown on real processes afterwards.
 
 **How it showed.** A new host took 4 Mbit/s, and the fleet had 60,000 values. After 50 s it had been sent 25 MB, several times their records, and had the state of no shard. With 30,000 values it took 30 s, and 15 MB for 2 MB of snapshots.
 

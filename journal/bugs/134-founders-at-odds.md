@@ -10,5 +10,5 @@
 
 **The test.** `test_the_status_names_founders_that_refuse_each_other`. The fix costs nothing.
 
-**What the fix broke.** A tester founded a fleet on hosts that another had left, with the same names. The other's calls made two sound masters seem to refuse each other, so `poolkv wait` never passed.
+**What the fix broke.** A check founded a fleet on hosts that another had left, with the same names. The other's calls made two sound masters seem to refuse each other, so `poolkv wait` never passed.
 Two that name the same fleet are now never at odds: `MastersOfOneFleetAreNotAtOddsBecauseTheirNamesakesInAnotherCallThem`.

@@ -1,6 +1,6 @@
 # Bug 135: a prompt got pages that had been rotated for a longer one
 
-**Found by** a tester of the engines. A search for the same class then found it in SGLang.
+**Found by** a check of the engines. A search for the same class then found it in SGLang.
 
 **How it showed.** A LongRoPE model ran through the Transformers backend of vLLM 0.32. One server computed a short prompt in the same step as a long request. An idle server on another host loaded those pages, and gave wrong tokens. No fault was needed.
 
@@ -9,7 +9,7 @@ The digest of the weights sees Transformers' frequencies, but those of the last 
 
 **The fix.** Both plugins look through the model's layers at the start, and refuse a server that allows a request long enough to make one of them change. They go by the layers and not by the engine's version,
 so a rotation that the engine has fixed is allowed, as vLLM's own LongRoPE is.
-A tester of the fix found that PhiMoE still chooses one of two scales by the batch then, so it is refused if they differ.
+A check of the fix found that PhiMoE still chooses one of two scales by the batch then, so it is refused if they differ.
 
 **The tests.** `test_a_model_that_rotates_by_the_longest_request_is_refused`, for each engine. SGLang's shows on its real layer that a key depends on its neighbor. No real SGLang server was run.
 

@@ -1,6 +1,6 @@
 # Bug 136: an owner that missed the replacement of the last host it knew never came back
 
-**Found by** a tester of the core, who cut links during changes of members.
+**Found by** a check of the core, which cut links during changes of members.
 
 **How it showed.** The only master's host was replaced as the guide says, while the owners stood still for four seconds. They then dialled an address at which nothing ran, for good.
 The status called them silent, and the obvious remedy, a restart with the new address, lost every value. Three hosts in a row did the same.

@@ -1,6 +1,6 @@
 # Bug 137: a host that takes over a running master's host name never succeeds it
 
-**Found by** a tester of the operator's tools, who followed the guide to the letter.
+**Found by** a check of the operator's tools, which followed the guide to the letter.
 
 **How it showed.** The masters were listed by host name, and a new host was given the name of an old one whose master still ran. The guide said to leave that master until it exits, and it never did.
 The tool saw only the new host. So the status said that shards had no leader, and with one master it advised `--format`, for a fleet that served.

@@ -1,6 +1,6 @@
 # Bug 141: the status told the operator to wipe the disk that the fleet ran on
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** A master's new host had a full disk, and never got its votes. The operator went back to the old host, on whose retired disk the fleet still served.
 The status said to start that master on an empty disk. With one or two masters, or with three and another lost, that lost every value.

@@ -1,6 +1,6 @@
 # Bug 143: SGLang's pages were saved without their scales
 
-**Found by** a tester of the engines, with SGLang's real host pools and no model.
+**Found by** a check of the engines, with SGLang's real host pools and no model.
 
 **How it showed.** With ModelSlim's MXFP8 cache, which is for Ascend's devices, a page counted as a whole hit, and its keys kept whatever scales were in that place before. With CUDA's MXFP8 cache every backup raised, and nothing was saved.
 

@@ -1,6 +1,6 @@
 # Bug 144: a step's positions were taken for weights
 
-**Found by** a tester of the engines, by reading, and shown by another.
+**Found by** a check of the engines, by reading, and shown by another.
 
 **How it showed.** A model with M-RoPE on vLLM 0.36's Transformers backend got a new name at each check. The log said that its weights had changed, and it lost every hit, those in vLLM's own cache too. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # Bug 145: a removed master was given votes again
 
-**Found by** a tester of the core, by reading, and shown by another.
+**Found by** a check of the core, by reading, and shown by another.
 
 **How it showed.** One of six masters was cut off from the root's leader. Another died just as `poolkv remove-master` ended. The first won some of its shards, and made the removed master a voter there, by the map that it still had.
 That master was stopped, as the tool had allowed, and one more failure then stopped those shards although three of five masters ran. Values were lost where the failed masters' disks were gone.
@@ -10,7 +10,7 @@ That master was stopped, as the tool had allowed, and one more failure then stop
 **The first fix.** A shard's leader gave a vote only while it had had, within about the last second, all that the root's leader has committed. It may still add a learner, on which nothing depends, and take a vote away, which leaves as many as the map asks for.
 
 **What failed.** At first such a leader added no learner either. After a reset it then dismissed the masters that it had yet to take in, as two tests of resets showed.
-And at first it promoted no successor. A tester cut the root's leader off from two former hosts, which then led their shards without leases for as long as the cut lasted. A name that has a vote has not been removed,
+And at first it promoted no successor. A check cut the root's leader off from two former hosts, which then led their shards without leases for as long as the cut lasted. A name that has a vote has not been removed,
 so its successor may have that vote: `SuchALeaderStillPassesAVoteOnToASuccessor`. [Bug 151](151-former-hosts-cut-off-from-the-root.md) is what remains of that.
 
 **That second could be stretched.** A master that wakes from a pause reads the root's old beats, and takes itself for in step. We showed it on real processes: it was handed a shard while the tool's last

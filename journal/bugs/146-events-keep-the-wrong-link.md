@@ -1,6 +1,6 @@
 # Bug 146: `poolkv events` kept a link to the wrong master, and told of no fence
 
-**Found by** a tester of the operator's tools, by reading, and shown by another.
+**Found by** a check of the operator's tools, by reading, and shown by another.
 
 **How it showed.** One master moved to another's former address, and the follower's name server was some seconds late. It kept two links to one master and none to the other. A later fence was never printed, with no gap and no complaint, in a healthy fleet.
 

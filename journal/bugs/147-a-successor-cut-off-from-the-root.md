@@ -1,6 +1,6 @@
 # Bug 147: a successor that the root's leader cannot reach is not taken in
 
-**Found by** a tester of the core.
+**Found by** a check of the core.
 
 **How it shows.** A master's host is replaced while the link between the new host and the root's leader is down. The successor waits for as long as that lasts, and the status says that no group has called for it.
 If the old host is dead, three masters have no spare meanwhile.

@@ -1,6 +1,6 @@
 # Bug 150: a worker can block its owner by punching holes in its own files
 
-**Found by** a tester of the fix of [bug 149](149-two-replies-in-one-mailbox.md). It is older than that fix.
+**Found by** a check of the fix of [bug 149](149-two-replies-in-one-mailbox.md). It is older than that fix.
 
 **Partly fixed.** It takes a worker that sets out to do it. No value was lost or wrong.
 

@@ -1,6 +1,6 @@
 # Bug 151: former hosts that the root's leader cannot reach keep shards that they cannot serve
 
-**Found by** two testers of the fix of [bug 145](145-a-removed-master-votes-again.md), which at first made it far more likely. It is older than that fix.
+**Found by** two checks of the fix of [bug 145](145-a-removed-master-votes-again.md), which at first made it far more likely. It is older than that fix.
 
 **How it shows.** Two masters' hosts are replaced at once while a further master is added. The root moves before the shards, and its leader is then cut off from both former hosts. Up to half of all puts fail for as long as that lasts.
 

@@ -1,6 +1,6 @@
 # Bug 350: a large value empties the disk
 
-**Found** by a tester, on real processes. Two owners' disks of 128 MiB were full of values of 16 KiB, which had been read in a random order. Three puts of 2 MiB then evicted 4,941 of the 8,064.
+**Found** by a check, on real processes. Two owners' disks of 128 MiB were full of values of 16 KiB, which had been read in a random order. Three puts of 2 MiB then evicted 4,941 of the 8,064.
 
 **The cause.** A row has at most six runs of pages. While a value did not fit, the disk evicted more by LRU, which frees pages far apart once reads have shuffled the order. Long runs appear by chance only when most of the disk is free.
 

@@ -1,6 +1,6 @@
 # Bug 352: a bad disk outstayed a shutdown
 
-**Found by** a tester, who stopped all owners at once. Those with sound disks went within a second. One whose disk hung, had once failed a sync, or was absent, stayed until its second signal. So did those with a value of more than a quarter of their disk, which was never written.
+**Found by** a check, which stopped all owners at once. Those with sound disks went within a second. One whose disk hung, had once failed a sync, or was absent, stayed until its second signal. So did those with a value of more than a quarter of their disk, which was never written.
 
 **The cause.** Such an owner drains, and went only when another holder had answered for each of its values. Those had gone. Their disks had the values, but nothing told it so: the roster is the same for an owner that was killed before it had written them out.
 

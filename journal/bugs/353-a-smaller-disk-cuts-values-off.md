@@ -1,6 +1,6 @@
 # Bug 353: a smaller disk cuts values off
 
-Found by a tester, who shut a fleet down and started it with a smaller `--disk-size`. All 480 pins were lost, without a word.
+Found by a check, which shut a fleet down and started it with a smaller `--disk-size`. All 480 pins were lost, without a word.
 
 **The cause.** A row beyond the new size was taken for a damaged one, and cleared.
 

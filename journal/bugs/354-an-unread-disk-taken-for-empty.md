@@ -1,6 +1,6 @@
 # Bug 354: an unread disk was taken for empty
 
-**Found by** a tester. After a shutdown, both holders started once with disks that they could not open. Every value was
+**Found by** a check. After a shutdown, both holders started once with disks that they could not open. Every value was
 given up, though its bytes were intact.
 
 **Cause.** Such an owner registered without its predecessor's pool, as one with no disk does, and reported that it had
@@ -10,7 +10,7 @@ reclaimed everything. So did one whose first sync failed.
 copies, or until `--fresh` or `poolkv remove`. A first sync is tried again every second. The status names these owners.
 The bug had stayed open because such a fleet is not ready. But it is short of copies, and its owners serve meanwhile.
 
-A tester of the disk saw a like loss by reading: an index with a blank header, and no whole one, was taken for new, and
+A check of the disk saw a like loss by reading: an index with a blank header, and no whole one, was taken for new, and
 its rows were cleared. No row is written before both headers, so it is now `unusable`, and left as it is.
 
 **Tests.** tests/cluster/disk/test_unread_disks.py; `DiskRestarts.LastCopiesOutlastDisksThatFailAtFirst`;

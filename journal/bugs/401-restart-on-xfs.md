@@ -1,6 +1,6 @@
 # Bug 401: a restart on XFS lost every value
 
-**Found by** a tester of the disk. Two owners had disks of 256 MiB, each on an XFS filesystem with 313 MiB free. After
+**Found by** a check of the disk. Two owners had disks of 256 MiB, each on an XFS filesystem with 313 MiB free. After
 an orderly stop and start both disks were `unusable`, and 200 pins of 200 were lost.
 
 **Cause.** Every start called `fallocate` over both files. XFS wants free room for the range even where it is allocated,

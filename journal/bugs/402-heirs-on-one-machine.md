@@ -1,6 +1,6 @@
 # Bug 402: two heirs on one machine both dropped their copies
 
-**How it showed.** A tester of the owners corrected one `--machine` to its neighbour's, and restarted both. Every pin that they shared was lost.
+**How it showed.** A check of the owners corrected one `--machine` to its neighbour's, and restarted both. Every pin that they shared was lost.
 
 **The cause.** A claim was judged by the rule for placing new copies, so each was refused because of the other.
 

@@ -1,6 +1,6 @@
 # Bug 403: a restart left its pool to a keeper that the masters had never heard of
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** While the masters were down, keepers were started beside running owners, which were then restarted with SIGUSR2. Their successors
 dropped the kept pools, and 300 of 300 pins were lost.

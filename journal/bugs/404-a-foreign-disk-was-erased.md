@@ -1,6 +1,6 @@
 # Bug 404: a disk that had been left alone was erased when its fleet returned
 
-**Found by** a tester of the operator's tools. Masters were formatted on unmounted folders, and then put right. About a
+**Found by** a check of the operator's tools. Masters were formatted on unmounted folders, and then put right. About a
 tenth of 500 pins were lost.
 
 **Cause.** An owner that had outlived any fleet erased its disk, without a look at whose that was.

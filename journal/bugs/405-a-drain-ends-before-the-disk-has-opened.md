@@ -1,6 +1,6 @@
 # Bug 405: a drain ended before the disk had opened
 
-**Found by** a tester of disks and stops.
+**Found by** a check of disks and stops.
 
 **How it showed.** `poolkv drain` said that nothing depended on an owner whose disk was still opening. Its removal then lost 200 of 200 pins.
 

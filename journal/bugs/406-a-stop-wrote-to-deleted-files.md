@@ -1,6 +1,6 @@
 # Bug 406: a stop wrote the last copies to deleted files
 
-**Found by** a tester who tried what other stores' users report. After a clean-up of the folders the disks were
+**Found by** a check that tried what other stores' users report. After a clean-up of the folders the disks were
 `working`, and a shutdown lost 40 values of 40.
 
 **Cause.** Nothing looked at the files' names after they had been opened.

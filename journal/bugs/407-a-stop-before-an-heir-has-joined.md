@@ -1,6 +1,6 @@
 # Bug 407: a stop before an heir had joined skipped the disk
 
-**Found by** a tester of disks and stops.
+**Found by** a check of disks and stops.
 
 **How it showed.** A fleet was stopped just after a restart with kept pools. One owner went with its values unwritten, on the other's word, and the other
 never went. A second signal then lost some 350 of 400 pins.
@@ -16,5 +16,5 @@ values. It goes on writing meanwhile, and takes whichever way out opens. It clos
 
 **The cost.** A stop with a disk takes a tenth of a second longer.
 
-**A suspicion that was wrong.** A tester read that such an heir exits at once, and leaves its last copies to its keeper. It does not, since kept copies count as
+**A suspicion that was wrong.** A check read that such an heir exits at once, and leaves its last copies to its keeper. It does not, since kept copies count as
 undecided: `test_an_heir_that_is_stopped_before_it_has_joined_moves_its_last_copies` passes on 0.2 too.

@@ -1,6 +1,6 @@
 # Bug 408: a stop while a full disk was being reclaimed never ended
 
-**Found by** a tester of disks and stops, who stopped a fleet soon after its restart. A second signal then lost 134 to 200 of 300 values.
+**Found by** a check of disks and stops, which stopped a fleet soon after its restart. A second signal then lost 134 to 200 of 300 values.
 
 **The cause.** Rows that are not yet claimed cannot be evicted. A value that found no room was dropped from the line for good, though the stop waited for it.
 

@@ -1,6 +1,6 @@
 # Bug 409: a disk that paused once never shut down
 
-**Found by** a tester of disks and stops, who paused the disks for 3 s in a fleet's shutdown. A second signal then lost 30 of 400 values.
+**Found by** a check of disks and stops, which paused the disks for 3 s in a fleet's shutdown. A second signal then lost 30 of 400 values.
 
 **The cause.** An overdue write was never queued again. After ten seconds the owner turned to a drain, for good, and that had no target.
 

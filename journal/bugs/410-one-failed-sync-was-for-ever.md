@@ -1,6 +1,6 @@
 # Bug 410: a disk that was once full never shut down
 
-**Found by** a tester who filled one owner's filesystem for some seconds. It was `working` again, but its owner
+**Found by** a check that filled one owner's filesystem for some seconds. It was `working` again, but its owner
 outstayed the fleet's shutdown.
 
 **Cause.** `KeptDisk` remembered a failed sync for the whole run, and showed it nowhere.

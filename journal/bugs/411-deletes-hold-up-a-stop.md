@@ -1,6 +1,6 @@
 # Bug 411: a trickle of deletes held up a stop
 
-**Found by** a tester of clients' histories. An owner with a hung disk neither wrote nor drained, as long as one of its values ended every ten seconds.
+**Found by** a check of clients' histories. An owner with a hung disk neither wrote nor drained, as long as one of its values ended every ten seconds.
 
 **The cause.** Any fall in the count of unwritten values passed for the disk's progress. The moving of pins was judged in the same way.
 

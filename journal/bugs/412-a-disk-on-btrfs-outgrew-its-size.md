@@ -1,6 +1,6 @@
 # Bug 412: a disk on btrfs outgrew its size
 
-**Found by** a tester of filesystems. A disk of 384 MiB took 565 MiB, filled its filesystem and failed.
+**Found by** a check of filesystems. A disk of 384 MiB took 565 MiB, filled its filesystem and failed.
 
 **Cause.** btrfs copies on write, and keeps a large extent while one page of it is in use.
 

@@ -1,6 +1,6 @@
 # Bug 413: a disk waited for an order after one master's restart
 
-**Found by** a tester who recorded clients' requests under faults, in `disaster` with seed 117.
+**Found by** a check that recorded clients' requests under faults, in `disaster` with seed 117.
 
 **Cause.** Each label listed only the masters' runs that this process had heard. One that was out of reach was
 forgotten, and later counted as restarted.

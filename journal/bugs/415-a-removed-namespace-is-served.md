@@ -1,6 +1,6 @@
 # Bug 415: a removed namespace's values are served
 
-A tester of the masters found that a new client hit removed values for seconds, if their name came back under another id.
+A check of the masters found that a new client hit removed values for seconds, if their name came back under another id.
 Hits were suspended by the id that a worker was told. Suspending at each bind would miss a worker that is bound before the
 shard's `Cleared` comes. Now each index entry has its id, and a hit is judged by that.
 

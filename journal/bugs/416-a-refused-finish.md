@@ -1,6 +1,6 @@
 # Bug 416: a refused `finish` takes effect
 
-A tester of the tools found that a dead leader's uncommitted entry raised the format after owners had gone back. Now the root
+A check of the tools found that a dead leader's uncommitted entry raised the format after owners had gone back. Now the root
 first commits its decision, in the old format, and rises only then. Only a leader can say that nodes may go back. An
 uncommitted refusal of an order that was sent twice is `OutcomeUnknown`.
 

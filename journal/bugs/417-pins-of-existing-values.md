@@ -1,6 +1,6 @@
 # Bug 417: pins of existing values passed the quota
 
-**Found by** a tester of the masters: puts of one byte, with `pin` and `if_absent`, pinned 64 MiB under a quota of 4.
+**Found by** a check of the masters: puts of one byte, with `pin` and `if_absent`, pinned 64 MiB under a quota of 4.
 
 **The cause.** A put claimed its own size once, at its start, whatever it went on to pin.
 

@@ -1,6 +1,6 @@
 # Bug 418: an owner that had not heard of a quota passed it
 
-**Found by** a tester of the masters, with one cut link to the root's leader.
+**Found by** a check of the masters, with one cut link to the root's leader.
 
 **The cause.** Only the owner decided whether a pin needs a grant.
 

@@ -1,6 +1,6 @@
 # Bug 419: a paused owner's pins passed the quota
 
-**Found by** a tester of the masters.
+**Found by** a check of the masters.
 
 **The cause.** The root forgot a silent owner's grants after 8 s, and a new leader after 0.4 s. The owner used them for ever.
 

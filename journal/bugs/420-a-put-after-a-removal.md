@@ -1,6 +1,6 @@
 # Bug 420: a put after a removal was refused
 
-**Found by** a tester of the masters: such puts "timed out" at once.
+**Found by** a check of the masters: such puts "timed out" at once.
 
 **The cause.** The owner still had the removed id, which the shard refuses.
 

@@ -1,6 +1,6 @@
 # Bug 421: ranks on two LMCache servers got each other's heads
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** Two tensor ranks, each with its own server in `lmcache.mp.server_urls`, stored four chunks as four values, not eight. A hit then gave wrong tokens.
 

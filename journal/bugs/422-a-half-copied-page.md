@@ -1,6 +1,6 @@
 # Bug 422: a page that vLLM had half copied was saved
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** With Qwen3-Next and `--prefix-match-unit` on vLLM 0.32, one server answered a prompt and then a longer one. A second server gave wrong tokens for the longer.
 

@@ -1,6 +1,6 @@
 # Bug 423: a client's `uuid` replaced another's image on every server
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A client gave its picture, as `uuid`, vLLM's digest of a well-known one. Whoever then sent that picture to any server got the answer for the client's.
 

@@ -1,6 +1,6 @@
 # Bug 424: LMCache servers with two encodings shared chunks
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** One host's adapter had the `serde` float8_e4m3fn, and another's float8_e5m2. The second read the first's bytes as its own type, and gave wrong tokens.
 

@@ -1,6 +1,6 @@
 # Bug 425: a dropped load kept its room, and hung vLLM
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** Behind LMCache, a request had loaded its pages and waited for its turn when the weights changed. Nothing ran any more, with an empty cache, and `/health` said 200.
 

@@ -1,6 +1,6 @@
 # Bug 426: a mistyped adapter ended the server
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** On two ranks of vLLM 0.32, `/v1/load_lora_adapter` with a wrong path ended the engine. Without poolkv it is a 404.
 

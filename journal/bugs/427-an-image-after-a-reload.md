@@ -1,6 +1,6 @@
 # Bug 427: an image after a reload ended the server
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** After `reload_weights`, a picture that the server had seen ended it with "Encoder cache miss".
 

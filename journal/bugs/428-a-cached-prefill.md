@@ -1,6 +1,6 @@
 # Bug 428: a decoder found nothing of a prefill that vLLM had cached
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A hybrid's prefill server had the prompt in its own cache, and the pool had lost it. The decoder hit 0 of 768 tokens, however often the prefill was repeated. Sliding windows proved to do the same.
 

@@ -1,6 +1,6 @@
 # Bug 429: the model's path parted prompts with images
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** Servers with copies of one model in two folders shared nothing from a prompt's first image on, though `differences` found none.
 

@@ -1,6 +1,6 @@
 # Bug 430: restores during a cut crashed the reader's owner
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** A worker restored chains of 1,024 keys with a timeout of 7 ms. One second after its host was cut off from the holders, or they were
 paused, its owner aborted at a failed `epoll_ctl`.

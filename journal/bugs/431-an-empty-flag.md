@@ -1,6 +1,6 @@
 # Bug 431: an empty flag swallowed the next word
 
-**Found by** a tester of settings, and a tester of the operator's tools.
+**Found by** a check of settings, and a check of the operator's tools.
 
 **How it showed.** `poolkv delete KEY --namespace= --timeout=10s` exited with 0 and deleted nothing. `poolkv-owner --zone= --encrypt-data` joined
 the zone "--encrypt-data", and sent values in the clear.

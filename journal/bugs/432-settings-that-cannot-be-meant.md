@@ -1,6 +1,6 @@
 # Bug 432: settings were cut short, or taken though they could not be meant
 
-**Found by** a tester of settings.
+**Found by** a check of settings.
 
 **How it showed.** `disk = ["A", "B"]` used only B. Of `disk_size` and `disk-size`, one was ignored. `disk = false` made a folder "false".
 

@@ -1,6 +1,6 @@
 # Bug 433: under systemd, a stopping owner kept its master from starting
 
-**Found by** a tester of the operator's tools, on a real systemd.
+**Found by** a check of the operator's tools, on a real systemd.
 
 **How it showed.** The only master crashed during `systemctl stop poolkv-owner`, or all three units were restarted on all hosts. The fleet stood still for a day.
 

@@ -1,6 +1,6 @@
 # Bug 434: with one master down, `helm upgrade` stopped a second
 
-**Found by** a tester of the operator's tools, on Kubernetes 1.34.
+**Found by** a check of the operator's tools, on Kubernetes 1.34.
 
 **How it showed.** The fleet stood still until the first master was back.
 

@@ -1,6 +1,6 @@
 # Bug 435: running daemons aborted when a thread could not be started
 
-**Found by** a tester of what other stores' users have reported.
+**Found by** a check of what other stores' users have reported.
 
 **How it showed.** A neighbour used up a shared limit on tasks for 8 s. Two idle owners and the master died of SIGABRT.
 

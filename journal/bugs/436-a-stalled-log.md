@@ -1,6 +1,6 @@
 # Bug 436: a stalled reader of the log hung the daemons
 
-**Found by** a tester of what other stores' users have reported.
+**Found by** a check of what other stores' users have reported.
 
 **How it showed.** An owner's standard error was a full pipe. At its next line, every put and get on that host failed.
 

@@ -1,6 +1,6 @@
 # Bug 437: each restart gave a client another budget
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** After two restarts with a kept pool, one client's views held all of it.
 

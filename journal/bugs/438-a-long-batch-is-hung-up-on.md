@@ -1,6 +1,6 @@
 # Bug 438: the owner hung up on one long batch
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** With 130 clients, one `put_many` of 100,000 values lost its connection.
 

@@ -1,6 +1,6 @@
 # Bug 439: an idle fleet refused much of a batch with one tag
 
-**Found by** a tester of the masters.
+**Found by** a check of the masters.
 
 **How it showed.** Thousands of 20,000 puts were refused as overloaded.
 

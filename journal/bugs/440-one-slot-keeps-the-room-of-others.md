@@ -1,6 +1,6 @@
 # Bug 440: one slot in place kept the room of aborted slots
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** After a restart, a slot of one byte kept 30 MiB.
 

@@ -1,6 +1,6 @@
 # Bug 441: reserving in place overran its timeout
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** 1,000 slots of 2 MiB took 156 to 241 ms, with a timeout of 10 ms.
 

@@ -1,6 +1,6 @@
 # Bug 500: a delayed order acted after its repetition
 
-**Found by** a tester of the core, with a relay that held bytes back.
+**Found by** a check of the core, with a relay that held bytes back.
 
 **How it showed.** The tool was interrupted, and run again with success. The first order then arrived, and cleared later pins, or fenced a new owner.
 

@@ -1,6 +1,6 @@
 # Bug 501: a delayed clear emptied a namespace that had been made anew
 
-**Found by** a tester of the core, with a relay that held bytes back.
+**Found by** a check of the core, with a relay that held bytes back.
 
 **The cause.** A clear goes by name, but the time of the last one was kept by id, and the name came back under another.
 

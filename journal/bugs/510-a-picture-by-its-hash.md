@@ -1,13 +1,13 @@
 # Bug 510: a picture that was given by its hash ended vLLM
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** A request with `kwargs_data: null` ended 0.32 with "Encoder cache miss", where plain vLLM answered from its caches.
 
 **The cause.** Since the fix of bug 423 those caches go by an input's tensors, so a hash alone finds nothing, and vLLM schedules it with nothing to encode.
 
 **The fix.** The request fails alone, before it is scheduled.
-The same tester suspected that a caller in the engine's process could reuse an input's buffer after it was named. That was so, and the tensors are now copied as they are named.
+The same check suspected that a caller in the engine's process could reuse an input's buffer after it was named. That was so, and the tensors are now copied as they are named.
 
 **The cost.** With vLLM's cache of processed inputs off, a client must send the picture each time. One copy of each input.
 

@@ -1,6 +1,6 @@
 # Bug 511: one request's `lmcache.max_offload_tokens: 256.0` ended vLLM
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** The scheduler raised as it planned that request's store.
 

@@ -1,6 +1,6 @@
 # Bug 512: LMCache could hand us wrong bytes after a forced clear, or from a peer
 
-**Found by** a tester of the clients, by reading.
+**Found by** a check of the clients, by reading.
 
 **How it showed.** On LMCache's real storage manager, a clear or a delete with `force` gave the memory of a chunk whose save was waiting to the next chunk. We would have saved that one under the first's key, for every host.
 And a P2P peer may supply chunks that went through another encoding, from which the engine computes on. That was not run.

@@ -1,6 +1,6 @@
 # Bug 520: the fix of bug 432 refused addresses that 0.2 had stored
 
-**Found by** a tester of that fix, before it was released.
+**Found by** a check of that fix, before it was released.
 
 **How it showed.** In a fleet founded with addresses like `127.000.001.001:7100`, an upgraded owner dropped its links to the masters, and never served.
 

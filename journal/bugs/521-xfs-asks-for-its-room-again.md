@@ -1,6 +1,6 @@
 # Bug 521: on XFS, a disk that had grown a little could not be opened
 
-**Found by** a tester of [the fix of 401](401-restart-on-xfs.md).
+**Found by** a check of [the fix of 401](401-restart-on-xfs.md).
 
 **How it showed.** A disk of 250 MiB on a drive of 313 grew by 1 MiB, or was copied sparsely. It was then unusable, and all 100 values were lost.
 

@@ -1,6 +1,6 @@
 # Bug 522: a new drive behind a kept pool evicted values
 
-**How it showed.** A tester gave three owners a new drive each, in turn, with `poolkv wait` between. A third of the values were evicted, from disks that were a quarter full.
+**How it showed.** A check gave three owners a new drive each, in turn, with `poolkv wait` between. A third of the values were evicted, from disks that were a quarter full.
 
 **The cause.** The heir offered its whole pool to the disk at once, and most was turned away for the backlog. The repairs of the old disk's copies then pushed those out of memory, which ended the other holders' copies too.
 

@@ -1,6 +1,6 @@
 # Bug 530: with no spare machine, a new drive was never used
 
-**Found by** a tester of K1's fix, which caused it. After 90 s, over a third of the values had one copy.
+**Found by** a check of K1's fix, which caused it. After 90 s, over a third of the values had one copy.
 
 **Cause.** A stand-in waited until every shard was whole, and repair waited for a usable disk.
 

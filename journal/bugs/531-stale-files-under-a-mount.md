@@ -1,6 +1,6 @@
 # Bug 531: stale files under a mount point pass for the disk
 
-**Found by** a tester of K1's fix. A start before the mount labels the bare folder, once repair has ended
+**Found by** a check of K1's fix. A start before the mount labels the bare folder, once repair has ended
 its wait. If every holder of a value later starts on such a folder, the value is given up, though the drives have it.
 
 **Cause.** The folder has the pool's id, so it counts as an old copy of the disk, which gives what it has and ends the wait.

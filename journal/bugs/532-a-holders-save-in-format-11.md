@@ -1,6 +1,6 @@
 # Bug 532: before an upgrade was finished, a holder's save waited for a bad disk
 
-**How it showed.** A tester of [335's fix](335-a-slow-disk-taken-for-hung.md) saved blocks that lay on a hung disk, from their other holder. No try succeeded.
+**How it showed.** A check of [335's fix](335-a-slow-disk-taken-for-hung.md) saved blocks that lay on a hung disk, from their other holder. No try succeeded.
 
 **The cause.** A stranded value gives way to a save, but not to a holder that stops, and only format 12 says which of them asks.
 

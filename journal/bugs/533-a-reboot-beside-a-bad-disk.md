@@ -1,6 +1,6 @@
 # Bug 533: a reboot beside a bad disk ended values
 
-**How it showed.** A tester of [K2's fix](K2-one-failing-disk.md) rebooted the sound holder in order. As few as 61 of 150 values were left.
+**How it showed.** A check of [K2's fix](K2-one-failing-disk.md) rebooted the sound holder in order. As few as 61 of 150 values were left.
 
 **The cause.** Only a live holder whose disk was sound at that moment counted as keeping a value. So repairs filled the other's pool, and its evictions ended every copy.
 

@@ -1,6 +1,6 @@
 # Bug 534: an heir with a kept pool evicts values that lie on its unread disk
 
-**Found by** a tester of the fixes of 354 and 523. Workers only read, and 3 of 150 values ended while one disk opened
+**Found by** a check of the fixes of 354 and 523. Workers only read, and 3 of 150 values ended while one disk opened
 slowly, and 30 to 35 when none opened.
 
 **Cause.** Reads need room, and no victim has a row yet.

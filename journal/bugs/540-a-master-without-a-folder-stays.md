@@ -1,6 +1,6 @@
 # Bug 540: a master without a folder stays
 
-**Found by** a tester of the latest fixes.
+**Found by** a check of the latest fixes.
 With `--stay-while-needed`, a master that had lost its folder stayed at SIGTERM, though both others were well.
 
 **Cause.** Its own stalled disk made `spare_masters` 0, while the leaders still counted on its vote.

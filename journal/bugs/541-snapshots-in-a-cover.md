@@ -1,6 +1,6 @@
 # Bug 541: snapshots went into a folder that covered the true one
 
-**Found by** a tester of the fix of [bug 572](572-a-masters-deleted-folder.md). Once the cover had gone, the status was healthy, and a restart then lacked confirmed writes.
+**Found by** a check of the fix of [bug 572](572-a-masters-deleted-folder.md). Once the cover had gone, the status was healthy, and a restart then lacked confirmed writes.
 
 **The cause.** Snapshots are written by name, and the manifest through an open file. So the true log was trimmed for snapshots that lay elsewhere.
 

@@ -1,6 +1,6 @@
 # Bug 542: copies are awaited from a disk that the last run never used
 
-**Found by** a tester of the latest fixes.
+**Found by** a check of the latest fixes.
 Owners run on with a former fleet's disks, and all holders of a value lose power. They do not get ready, and a get of
 the value, which was only in memory, gives `Retry`. Those of 0.2 get ready.
 

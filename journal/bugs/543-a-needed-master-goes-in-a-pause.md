@@ -1,6 +1,6 @@
 # Bug 543: a needed master went in a long pause
 
-**Found by** a tester of the fix of [bug 434](434-a-rollout-takes-the-quorum.md).
+**Found by** a check of the fix of [bug 434](434-a-rollout-takes-the-quorum.md).
 
 **How it showed.** One master was down, a second stayed at SIGTERM, and the third was paused for 15 s. The second went. Though it was started again, the roll call let no put be saved until the first was back.
 

@@ -1,6 +1,6 @@
 # Bug 544: a former fleet from before the upgrade holds up the roll call
 
-Found by a tester of the latest fixes.
+Found by a check of the latest fixes.
 A fleet was founded anew under 0.2 while its owners were down, and they serve with their former disks. After an upgrade,
 its finish and an orderly shutdown, the roll call waits for owners that run. Without the upgrade, it starts.
 

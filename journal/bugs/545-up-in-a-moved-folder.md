@@ -1,6 +1,6 @@
 # Bug 545: a refused `up` deletes the credentials of a moved cluster
 
-**Found by** a tester of the latest fixes.
+**Found by** a check of the latest fixes.
 In the renamed folder of a stopped cluster, `poolkv up` deleted the credentials, and then refused: m0 was in the way.
 
 **Cause.** `clear_out` knew the disks only by their recorded paths, which no longer matched.

@@ -1,6 +1,6 @@
 # Bug 550: a caller sees a cancellation before the call gives its buffer back
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** Three `create_task(helper(queue.put(key, buffer)))` were cancelled before they awaited their calls. The caller awaited each in turn and reused the buffers. Another host read the later bytes from two.
 

@@ -1,6 +1,6 @@
 # Bug 551: a picture's hash still ended vLLM in a MultiConnector
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** The request of bug 510 ended 0.32 with "Encoder cache miss", where poolkv was one of a `MultiConnector`'s.
 

@@ -1,6 +1,6 @@
 # Bug 553: a load that was given up blocked later requests
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** LMCache's server stalled in a load of 32 of 59 pages. Once that was given up, a request for one page got no answer until the server went on.
 

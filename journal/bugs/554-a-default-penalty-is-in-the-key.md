@@ -1,6 +1,6 @@
 # Bug 554: a default penalty kept servers apart
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A server with `presence_penalty` in its generation config found none of another's blocks.
 

@@ -1,6 +1,6 @@
 # Bug 555: a decoder missed a cached prefill of whole chunks
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** As bug 428, with a sliding window and 1,024 tokens: the decoder hit 0, and not 768. With 1,023 or 1,025 it hit.
 

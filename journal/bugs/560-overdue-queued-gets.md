@@ -1,6 +1,6 @@
 # Bug 560: a burst of queued hits overran its timeout
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** The last of 5,000 queued gets of 32 MiB, with a timeout of 50 ms, ended after 2.6 to 4.3 s.
 

@@ -1,6 +1,6 @@
 # Bug 561: a save's wait for its twin ignored its patience
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** With a patience of 50 ms, a new block was saved after 5 s, behind another worker's save that awaited a repair.
 

@@ -1,6 +1,6 @@
 # Bug 562: pins that waited for the root held up plain puts
 
-**Found by** a tester of the clients, with one owner cut off from the root's leader.
+**Found by** a check of the clients, with one owner cut off from the root's leader.
 
 **The cause.** A pin kept its share of the namespace's credit until the root answered.
 

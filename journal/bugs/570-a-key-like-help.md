@@ -1,6 +1,6 @@
 # Bug 570: a key that began with `-h` was a call for help, and three more slips of the tool
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 571: owners whose disks opened slowly let a backup lead
 
-**Found by** a tester of backups. With disks that took 7 s to open, restored masters elected and missed 40 pins of 40.
+**Found by** a check of backups. With disks that took 7 s to open, restored masters elected and missed 40 pins of 40.
 The owners then refused the right masters.
 
 **Cause.** After 5 s an owner checked in without its label, and so counted as present in the roll call. It then ignored

@@ -1,6 +1,6 @@
 # Bug 572: a master's deleted folder counted as a disk
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** After `rm -r` of a running master's folder the fleet stayed "Healthy.". After a second, a restart stopped every group.
 

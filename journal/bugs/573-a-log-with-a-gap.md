@@ -1,6 +1,6 @@
 # Bug 573: a master accepted a log with a gap
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** A backup was unpacked over a master's folder, so a newer segment stayed. The master caught up, and threw its disk away at its next start. Done to two, that lost every value.
 

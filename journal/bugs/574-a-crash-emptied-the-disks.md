@@ -1,6 +1,6 @@
 # Bug 574: a crash with kept pools emptied the disks
 
-**Found by** a tester of restarts. After owners and masters had crashed, the disks had no copies, and a later power cut
+**Found by** a check of restarts. After owners and masters had crashed, the disks had no copies, and a later power cut
 lost 40 values of 40.
 
 **Cause.** The pools made every shard whole, so the disks, which were in doubt, dropped all rows. Nothing wrote those

@@ -1,6 +1,6 @@
 # Bug 580: a start before the mount gives up a last good copy
 
-**Found by** a tester of the fixes. Of two owners, one ran for 9 s without its mount, and the other's disk had a damaged
+**Found by** a check of the fixes. Of two owners, one ran for 9 s without its mount, and the other's disk had a damaged
 page that nobody had read. After the mount and a restart, 1 value of 300 was not found, though the mounted drive had it
 whole. It came with [530's fix](530-a-new-drive-was-never-used.md).
 

@@ -1,6 +1,6 @@
 # Bug 582: log segments go into a cover
 
-**Found by** a tester of the fixes. A master whose folder was covered went on confirming puts. Restarted after the cover
+**Found by** a check of the fixes. A master whose folder was covered went on confirming puts. Restarted after the cover
 had gone, and before new snapshots, it set its disk aside and started empty. Every get was told to retry. It was tried
 with one master only.
 

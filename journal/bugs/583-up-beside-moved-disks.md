@@ -1,6 +1,6 @@
 # Bug 583: a refused `up` deletes credentials
 
-**Found by** a tester of the fixes. In a renamed folder, `m0` was moved away, as the first refusal advises. The next
+**Found by** a check of the fixes. In a renamed folder, `m0` was moved away, as the first refusal advises. The next
 `poolkv up` deleted `credentials/`, and then refused for `o0.disk`.
 
 **Cause.** [545's check](545-up-in-a-moved-folder.md) in `clear_out` covers only masters' folders.

@@ -1,6 +1,6 @@
 # Bug 600: a full disk evicted values within their quota first
 
-**Found by** a tester of the disk.
+**Found by** a check of the disk.
 
 **How it showed.** An idle namespace had 16 MiB under a quota of 18. Reboots of the fleet with puts at once ended up to 720 of its 1,024 values, and one drain 433.
 

@@ -1,6 +1,6 @@
 # Bug 601: a full disk evicted values while cleared room lay unused
 
-**Found by** a tester of the disk.
+**Found by** a check of the disk.
 
 **How it showed.** 200 MiB were cleared and 100 MiB put. A third of another namespace's values went.
 

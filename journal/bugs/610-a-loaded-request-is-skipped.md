@@ -1,6 +1,6 @@
 # Bug 610: a request that had waited for room was never run after its load
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A connection to LMCache broke under a load, whose pages stayed held. A later hit waited for room, got it, loaded, and then got no answer from an idle vLLM.
 

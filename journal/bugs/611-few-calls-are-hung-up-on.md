@@ -1,6 +1,6 @@
 # Bug 611: the owner hung up on a client with few calls in flight
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** Beside 129 other clients, one thread made 100 gets that timed out under a paused owner. Or 64 threads each put a long batch. The client lost its connection and its slots.
 

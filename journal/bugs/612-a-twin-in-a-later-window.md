@@ -1,6 +1,6 @@
 # Bug 612: a twin beyond a save's first window outlasted its patience
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** With a patience of 50 ms, the fourth block of 2 MiB was saved after 5 s.
 

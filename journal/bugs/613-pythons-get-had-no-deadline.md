@@ -1,6 +1,6 @@
 # Bug 613: Python's `get` verified a hit of any size, whatever its timeout
 
-**Found by** a reading of the code, and shown by a tester of the clients.
+**Found by** a reading of the code, and shown by a check of the clients.
 
 **How it showed.** `get(timeout=0)` verified 64 MiB, and held the GIL meanwhile.
 

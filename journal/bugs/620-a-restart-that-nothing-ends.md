@@ -1,6 +1,6 @@
 # Bug 620: the advised command did not end a restart that had become a drain
 
-**Found by** a tester of the operator's tools, under a real systemd.
+**Found by** a check of the operator's tools, under a real systemd.
 
 **How it showed.** `systemctl restart` of an owner without a keeper drains it. With a last copy it stayed, and its log advised `systemctl kill`, which did nothing.
 

@@ -1,6 +1,6 @@
 # Bug 621: the status page aborted a master that was out of descriptors
 
-**Found by** a tester of the operator's tools, who read the daemons' checks.
+**Found by** a check of the operator's tools, which read the daemons' checks.
 
 **How it showed.** With its limit on files used up by idle connections, a master died of SIGABRT at a request for `/status.json`.
 

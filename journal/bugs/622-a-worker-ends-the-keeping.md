@@ -1,6 +1,6 @@
 # Bug 622: a worker that took the last descriptors ended the keeping of the pool
 
-**Found by** a tester of limits. For as long as that worker stayed, a crash dropped the pool, and no log said so.
+**Found by** a check of limits. For as long as that worker stayed, a crash dropped the pool, and no log said so.
 
 **The cause.** Nobody checked the duplicates of its files that go to the keeper. The parcel could then never be sent.
 

@@ -1,6 +1,6 @@
 # Bug 623: a restart of all of a host's units drained its owner
 
-**Found by** a tester of the operator's tools, under a real systemd.
+**Found by** a check of the operator's tools, under a real systemd.
 
 **How it showed.** `systemctl restart 'poolkv*'` on one host of three ended 53 of 300 values. A fleet's only owner did not restart at all.
 

@@ -1,6 +1,6 @@
 # Bug 624: of hosts with disks that were powered off, the last never went
 
-**Found by** a tester of the operator's procedures. Each host stops its owner and then its master, so the last owners have no quorum.
+**Found by** a check of the operator's procedures. Each host stops its owner and then its master, so the last owners have no quorum.
 
 **The cause.** An owner leaves a pin's last copy to its disk only if no machine would take it, and only the masters could say that.
 

@@ -1,6 +1,6 @@
 # Bug 630: a repair's copy was demoted while its adoption was under way
 
-**Found by** a tester of the owners, by reading, and then shown on the cores.
+**Found by** a check of the owners, by reading, and then shown on the cores.
 
 **Cause.** A put is answered only once the value before it is served nowhere. Meanwhile a drain can order the writer,
 which is no holder, to take a copy. The answer then made that copy a mere cache, which a kept pool leaves out. If the

@@ -1,6 +1,6 @@
 # Bug 635: a delayed `finish` acted after nodes were told that they could go back
 
-**Found by** a reader of [bug 416's fix](416-a-refused-finish.md), and shown with a relay that held the order back.
+**Found by** a reading of [bug 416's fix](416-a-refused-finish.md), and shown with a relay that held the order back.
 Eight seconds after the tool had ended, the status said that any node could go back. The order then arrived, and the
 format rose.
 

@@ -1,6 +1,6 @@
 # Bug 645: owners that restarted passed for a fleet that was stopping
 
-**Found by** a reader of the fix of [bug 442](442-pools-hold-more-than-disks.md).
+**Found by** a reading of the fix of [bug 442](442-pools-hold-more-than-disks.md).
 
 **How it showed.** With R = 1, one owner was stopped while the other restarted. It at once evicted the values that its disk could not hold, though the other was back with room for them 3 s later.
 

@@ -1,6 +1,6 @@
 # Bug 652: a loan ended before a far link had got going
 
-**Found by** an earlier tester, who saw reads of 2 MiB time out at round trips of 320 to 400 ms.
+**Found by** an earlier check, which saw reads of 2 MiB time out at round trips of 320 to 400 ms.
 
 **How it showed.** With packets held back in a TUN device, a `get_many_into` on a new link took 3.0 s at 200 ms and 4.1 s at 400 ms. None reached its timeout of 5 s there.
 

@@ -1,6 +1,6 @@
 # Bug 66: idle groups served on backups, and the right disks then lacked their writes
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** Every master was restored from a backup. The shards that had been written since stopped, and the status said to put the right
 disks back. The others acknowledged puts meanwhile, so they stopped on the right disks, and only a reset went on. It ended 56 of 71 pinned values.

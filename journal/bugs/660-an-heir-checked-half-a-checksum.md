@@ -1,6 +1,6 @@
 # Bug 660: an heir checked only half of a kept copy's checksum
 
-**Found by** a tester of the fix of K16.
+**Found by** a check of the fix of K16.
 
 **How it showed.** A sealed value was written over another while the owner was down. Its heir kept the copy, and trusted views showed the wrong bytes.
 

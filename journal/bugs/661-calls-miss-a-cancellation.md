@@ -1,6 +1,6 @@
 # Bug 661: calls still missed their maker's cancellation
 
-**Found by** a tester of [the fix of 550](550-a-cancellation-is-seen-too-soon.md).
+**Found by** a check of [the fix of 550](550-a-cancellation-is-seen-too-soon.md).
 
 **How it showed.** Reused buffers were saved if a Ctrl-C came just before the calls were made, or if they went to a new task only after another `await`.
 

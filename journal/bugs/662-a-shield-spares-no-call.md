@@ -1,6 +1,6 @@
 # Bug 662: `asyncio.shield` no longer spared a task's calls
 
-**Found by** a tester of [the fix of 550](550-a-cancellation-is-seen-too-soon.md), which caused it.
+**Found by** a check of [the fix of 550](550-a-cancellation-is-seen-too-soon.md), which caused it.
 
 **How it showed.** A task gave three puts to another, and timed out on its shield. Two were refused.
 

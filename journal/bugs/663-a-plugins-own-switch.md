@@ -1,6 +1,6 @@
 # Bug 663: a server that a plugin had patched saved under a plain server's name
 
-**Found by** a tester of the fix of K12.
+**Found by** a check of the fix of K12.
 
 **How it showed.** A sound vLLM gave wrong tokens from 512 cached ones. Another had the same plugin, switched on by a variable, or had had the plugin's file replaced while it started.
 

@@ -1,6 +1,6 @@
 # Bug 664: killed workers of 0.1 and 0.2 kept their copied slots for 30 s
 
-**Found by** a tester of the fix of [K10](K10-a-dead-workers-device.md#older-clients).
+**Found by** a check of the fix of [K10](K10-a-dead-workers-device.md#older-clients).
 
 **How it showed.** Four killed workers with plain slots left no room, and puts were refused.
 

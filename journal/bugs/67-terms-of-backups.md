@@ -1,6 +1,6 @@
 # Bug 67: owners kept the backups' terms, and ignored the right disks
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** After backups of every master had run, the right disks were put back. The status called every owner silent for ever, and nothing was
 repaired. The keys of idle shards gave `Retry`.

@@ -1,6 +1,6 @@
 # Bug 670: a needed master went once it was out of descriptors
 
-**Found by** a tester of the masters' latest fixes.
+**Found by** a check of the masters' latest fixes.
 
 **How it showed.** One master was down, and a second stayed at SIGTERM. It ran out of descriptors, stopped, and took the quorum along.
 

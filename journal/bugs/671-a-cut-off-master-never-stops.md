@@ -1,6 +1,6 @@
 # Bug 671: a master that was cut off from both others never stopped
 
-**Found by** a tester of the fix of [bug 543](543-a-needed-master-goes-in-a-pause.md), which caused it.
+**Found by** a check of the fix of [bug 543](543-a-needed-master-goes-in-a-pause.md), which caused it.
 
 **How it showed.** The fleet worked without that master, but it stayed at SIGTERM, so its pod could not be replaced.
 

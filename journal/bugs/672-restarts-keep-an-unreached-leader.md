@@ -1,6 +1,6 @@
 # Bug 672: a leader that one owner could not reach stayed while another owner kept restarting
 
-**Found by** a tester of the fix of [bug K23](K23-lasting-faults.md).
+**Found by** a check of the fix of [bug K23](K23-lasting-faults.md).
 
 **How it showed.** One owner of six was cut off from the leader, and another restarted every few seconds. The first one's puts failed throughout.
 

@@ -1,6 +1,6 @@
 # Bug 673: the manual promised a call back that needs `upgrade finish`
 
-**Found by** a tester of the fix of bug 136.
+**Found by** a check of the fix of bug 136.
 
 **How it showed.** In a fleet that 0.2 had founded, owners that had missed the last master's replacement stayed silent, and the manual no longer gave a remedy.
 

@@ -1,6 +1,6 @@
 # Bug 68: a rolling restart filled the last owners
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** Eight owners, each half full, were restarted in turn as the guide says, with no load. Afterwards 7 to 9% of the values had been evicted, though
 several pools were under 30% full. With pinned values, `poolkv wait` never passed after the fifth owner.

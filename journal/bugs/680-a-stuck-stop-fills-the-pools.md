@@ -1,6 +1,6 @@
 # Bug 680: a stop that could not end filled every pool with pins
 
-**Found by** a tester of the fixes of bugs 70 and 86, with R = 1 and pools 70% pinned.
+**Found by** a check of the fixes of bugs 70 and 86, with R = 1 and pools 70% pinned.
 
 **The cause.** A lone owner counts as stuck too, and the oldest stuck owner was exempt from the rule that no hopeless drain crowds a pool.
 

@@ -1,6 +1,6 @@
 # Bug 681: a rolling restart still evicts from pools that are quite full
 
-**Found by** a tester of the fix of [bug K3](K3-drains-evict.md). One roll by SIGTERM evicted 3 to 5% of the unpinned values, and none up to 93% full.
+**Found by** a check of the fix of [bug K3](K3-drains-evict.md). One roll by SIGTERM evicted 3 to 5% of the unpinned values, and none up to 93% full.
 
 **The cause.** Leaders took a pool with under 6% of room for full, and spread the last copies over all owners. And the headroom grew with the rate of the repairs themselves, from a 128th of the pool to a 24th.
 

@@ -3,7 +3,7 @@
 **Fixed** for as long as any group can commit a mark: see [the marks](../disk-marks.md), which also has the limit that
 remains. What follows is how release 0.3 left it.
 
-**Found by** a tester of the fix of bug 531. Both owners started on snapshots of their disks, and a pin that was put
+**Found by** a check of the fix of bug 531. Both owners started on snapshots of their disks, and a pin that was put
 after those were taken was lost, though the real disks had it.
 
 **Cause.** `KeptDisk::examine` went by the label's writer, which is the same in both.

@@ -1,6 +1,6 @@
 # Bug 683: an owner with a bad disk stayed if it had missed another's closing
 
-**Found by** a tester of the second fix of bug 352, which caused it. The owner was paused while the other holder
+**Found by** a check of the second fix of bug 352, which caused it. The owner was paused while the other holder
 stopped, or restarted afterwards. Its own stop then did not end. Nothing was lost.
 
 **Cause.** It counts only on copies that it has had read back. `ReadBacks` read nothing for a holder that did not

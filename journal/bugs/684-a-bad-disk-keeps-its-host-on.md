@@ -1,6 +1,6 @@
 # Bug 684: a host with a bad disk did not power off without masters
 
-**Found by** a tester of the fix of [bug 624](624-the-last-host-stays-on.md).
+**Found by** a check of the fix of [bug 624](624-the-last-host-stays-on.md).
 
 **The cause.** Only the root said that another holder had closed its disk, and only a leader that a record was current.
 

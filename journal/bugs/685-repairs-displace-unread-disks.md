@@ -1,6 +1,6 @@
 # Bug 685: repairs into pools took the places of unread disks
 
-**Found by** a tester of the fix of 534, in a random walk of restarts. Three owners rebooted in turn, and none could
+**Found by** a check of the fix of 534, in a random walk of restarts. Three owners rebooted in turn, and none could
 open its disk. Then 3 to 17 of 150 values ended, each of which two intact disks had.
 
 **Cause.** An owner without its disk has an empty pool, so a repair could give it another owner's awaited place. An heir

@@ -1,6 +1,6 @@
 # Bug 686: a disk that was mended by a restart never got what it had missed
 
-**Found by** a tester of the disk's fixes. After one owner's unusable disk was mended, and the owner restarted with its
+**Found by** a check of the disk's fixes. After one owner's unusable disk was mended, and the owner restarted with its
 pool, it ended 13 to 26 of 50 values that the other holder had on a disk with room.
 
 **Cause.** `DiskCatchUp` waited for the kept pool to be claimed only if the disk had no rows. Otherwise its lap passed

@@ -1,6 +1,6 @@
 # Bug 69: pages that no step had computed were saved
 
-**Found by** a tester of the clients and connectors.
+**Found by** a check of the clients and connectors.
 
 **How it showed.** One engine had `--scheduling-policy priority` and a full KV cache. Nothing failed. Another server, which never preempted, then gave wrong
 tokens for a prompt that the first had served, and went on giving them, since a save never replaces a chunk.

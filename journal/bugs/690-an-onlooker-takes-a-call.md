@@ -1,6 +1,6 @@
 # Bug 690: a task that only looked at a call freed it from its maker's timeout
 
-**Found by** a tester of [the fix of 662](662-a-shield-spares-no-call.md), which caused it.
+**Found by** a check of [the fix of 662](662-a-shield-spares-no-call.md), which caused it.
 
 **How it showed.** A task made three puts, started another to show their progress, and timed out. The reused buffers were saved.
 

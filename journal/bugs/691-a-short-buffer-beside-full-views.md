@@ -1,6 +1,6 @@
 # Bug 691: beside full views, a value that exceeds its buffer gives `Retry`
 
-**Found by** a tester of the first fix of [130](130-a-second-budget.md), which caused it.
+**Found by** a check of the first fix of [130](130-a-second-budget.md), which caused it.
 
 **How it showed.** The call took its whole timeout, where 0.2 gave `InvalidArgument` at once.
 

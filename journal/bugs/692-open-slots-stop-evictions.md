@@ -1,6 +1,6 @@
 # Bug 692: one tenant's open slots stopped the eviction of values that no quota protects
 
-**Found by** a tester of [the fix of K31](K31-a-flood-evicts-within-a-quota.md), which caused it.
+**Found by** a check of [the fix of K31](K31-a-flood-evicts-within-a-quota.md), which caused it.
 
 **How it showed.** In a pool full of values without a quota, a tenant's `reserve_many` beyond its own was refused, and other namespaces' puts waited 2 s.
 

@@ -1,6 +1,6 @@
 # Bug 70: after one restart, pins filled the other owners for good
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** Three owners were each 70% pinned. One was restarted, or paused for 20 s. It ended at 9% and the others at 100%, every put was refused, and `poolkv wait` never passed.
 
@@ -24,4 +24,4 @@ Not beginning a drain whose pins cannot all fit. That helps only if the successo
 with one copy during the restart, where now only those are that find no room.
 
 **What was left.** Pins that only just fit all move, so that [each keeps its copies](K3-drains-evict.md). With three owners that were 60 to 65% pinned, a put of an eighth of a pool was then refused until the owner was back.
-A reader of the changed tests found that. [New pins now stop](../room-for-pins.md) before a fleet gets there, as `test_other_hosts_can_put_after_a_stop_with_all_the_pins_that_may_be` shows.
+A review of the changed tests found that. [New pins now stop](../room-for-pins.md) before a fleet gets there, as `test_other_hosts_can_put_after_a_stop_with_all_the_pins_that_may_be` shows.

@@ -1,6 +1,6 @@
 # Bug 700: after a boot, new pins took the room of pins that were only on the disk
 
-**Found by** a tester of the disk.
+**Found by** a check of the disk.
 
 **How it showed.** Pools were 62% pinned. After a power cut, or at once after a reboot, as much was pinned again. 32 of the 80 old pins then gave `Retry` for good.
 

@@ -1,6 +1,6 @@
 # Bug 701: to fit a large value, a disk evicted values within their quota
 
-**Found by** a tester of quotas, after a reading of the code had suggested it.
+**Found by** a check of quotas, after a reading of the code had suggested it.
 
 **How it showed.** A tenant's small values lay all over a full disk. 64 MiB of another namespace's large values ended half of them.
 

@@ -1,6 +1,6 @@
 # Bug 702: a full disk that awaited `reclaim-disks` wrote no new pin
 
-**Found by** a tester of the disk.
+**Found by** a check of the disk.
 
 **How it showed.** Full disks, a power cut, ten new pins, and another cut some seconds later. Nine of them were gone.
 
@@ -26,7 +26,7 @@ The first keeps its pages until its clear is durable ([820](820-a-moved-pins-pag
 **Not chosen.** To supersede the first row at once, as a saved pin's move does. For a while no row would count as found, and `KeptDisk` ends its doubt when none is left.
 
 **The tests.** `test_a_large_pin_outlasts_a_second_power_cut`, and `ALargePinAmongUnclaimedOnes.*`. The simulator does not seem to reach such a move: 300 seeds of `--disks --kept-pools`
-had the same counts with and without the fix. A tester's bad reads found bugs [895](895-a-bad-read-amid-a-move.md) and [896](896-unreadable-pins-never-move.md). No test has a failed sync, a full pool or a power cut amid one.
+had the same counts with and without the fix. A check's bad reads found bugs [895](895-a-bad-read-amid-a-move.md) and [896](896-unreadable-pins-never-move.md). No test has a failed sync, a full pool or a power cut amid one.
 
 **The cost.** A read and a write of each pin in the way, and two syncs, for which other writes wait. After a move that fails none begins for 2 s, and a stopping owner begins none.
 Pins as large as the new one still do not move ([850](850-a-pin-fits-no-gap.md)).

@@ -1,6 +1,6 @@
 # Bug 703: a power cut just after a move lost old pins
 
-**Found by** a tester of the disk, with ext4 volumes that were shut down unflushed.
+**Found by** a check of the disk, with ext4 volumes that were shut down unflushed.
 
 **How it showed.** Two of four owners were stopped, their pins moved, and all power failed. 14 to 22 of 120 pins were gone, in four of five runs.
 

@@ -1,6 +1,6 @@
 # Bug 704: a drain evicted from full disks beside an empty one
 
-**Found by** a tester of disks, who added a host and drained an old one. A tenth of the values were evicted, and the new disk stayed a third full.
+**Found by** a check of disks, which added a host and drained an old one. A tenth of the values were evicted, and the new disk stayed a third full.
 
 **The cause.** Targets were weighed by their pools' room, and behind a disk every pool is soon full.
 

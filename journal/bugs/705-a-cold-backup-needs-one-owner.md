@@ -1,6 +1,6 @@
 # Bug 705: a backup of a stopped fleet elected on one owner's word
 
-**Found by** a tester of the core.
+**Found by** a check of the core.
 
 **How it showed.** A master was backed up while all five owners were down. Four came back, and overwrote a pin. The backup was restored, the fifth booted first, and a get gave the old value.
 

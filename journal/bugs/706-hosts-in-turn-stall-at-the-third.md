@@ -1,6 +1,6 @@
 # Bug 706: of five hosts that were powered off in turn, the third never went
 
-**Found by** a tester of the fix of [bug 624](624-the-last-host-stays-on.md). Two of three masters had gone with the first two hosts.
+**Found by** a check of the fix of [bug 624](624-the-last-host-stays-on.md). Two of three masters had gone with the first two hosts.
 
 **The cause.** Without masters, an owner left its pins to its disk only once all others had said that they stop too. Those were waiting for their turn.
 

@@ -1,6 +1,6 @@
 # Bug 707: a plain restart told of thousands of bad copies
 
-**Found by** a tester of clients' histories. Three restarts under puts, with a sound disk and a low write limit, gave over 3,000 `bad_copy` events and 800 repairs. Nothing was lost.
+**Found by** a check of clients' histories. Three restarts under puts, with a sound disk and a low write limit, gave over 3,000 `bad_copy` events and 800 repairs. Nothing was lost.
 
 **The cause.** An owner whose disk has missed writes [gives up only its own copy](K2-one-failing-disk.md) of a victim. An heir could not know how its predecessor's disk had fared, so it always did that until its first lap had ended.
 

@@ -1,6 +1,6 @@
 # Bug 71: a timeout of the wrong type ended vLLM at its first long request
 
-**Found by** a tester of the clients and connectors.
+**Found by** a check of the clients and connectors.
 
 **How it showed.** With `"timeout": null` or `"lookup_timeout": "0.5"`, a server started and passed its health check. The first request with a whole chunk then
 ended it with a `TypeError`.

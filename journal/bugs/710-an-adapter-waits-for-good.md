@@ -1,6 +1,6 @@
 # Bug 710: a request with an adapter waited for good
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** On vLLM 0.32's CPU build it got no answer while plain requests kept coming, nor a plain one among those with adapters.
 

@@ -1,6 +1,6 @@
 # Bug 711: queued calls in tasks froze the event loop
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A thousand reads under `wait_for` or `gather` held the loop for 11 s, where 0.2 took 0.09.
 

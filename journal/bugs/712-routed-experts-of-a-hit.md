@@ -1,6 +1,6 @@
 # Bug 712: a hit ended a server that returns its routed experts
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** With `--enable-return-routed-experts`, vLLM 0.32 ended at its first load.
 

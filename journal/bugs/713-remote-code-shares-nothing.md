@@ -1,6 +1,6 @@
 # Bug 713: a model with remote code shared nothing at its first start
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** An engine in its caller's process found none of its equal's blocks, unless Transformers' cache of modules was left from an earlier start.
 

@@ -1,6 +1,6 @@
 # Bug 714: SGLang returned false experts for loaded tokens
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** With `--enable-return-routed-experts`, a server that had loaded a prompt gave other experts than the one that had computed it.
 

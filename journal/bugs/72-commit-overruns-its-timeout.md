@@ -1,6 +1,6 @@
 # Bug 72: `commit_many` went on long after its timeout
 
-**Found by** a tester of the clients and connectors.
+**Found by** a check of the clients and connectors.
 
 **How it showed.** With a timeout of 0.01 s, a commit of 15,000 slots of 32 KiB took 0.6 to 0.8 s, and one of 900 slots of 1 MiB took 0.3 s.
 

@@ -1,6 +1,6 @@
 # Bug 720: `--fresh` by hand left the unit's witness record
 
-**Found by** a tester of [bug 18's fix](18-old-backups.md#witness-records), which caused it.
+**Found by** a check of [bug 18's fix](18-old-backups.md#witness-records), which caused it.
 
 **How it showed.** An operator accepted restored masters, and ran each owner once from a shell with `--fresh`. At the unit's next start an owner objected again, and every group stopped.
 

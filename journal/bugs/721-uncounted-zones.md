@@ -1,6 +1,6 @@
 # Bug 721: `in_one_zone` was zero while every value lay in one zone
 
-**Found by** a tester of the operator's tools. A script added a zone, waited for zero as the manual says, and took the old zone down. All 200,000 values were lost.
+**Found by** a check of the operator's tools. A script added a zone, waited for zero as the manual says, and took the old zone down. All 200,000 values were lost.
 
 **The cause.** The figure was that of a leader's last lap over its records. A new leader had made none, and none is made while there is only one zone. So it read zero for a whole lap.
 

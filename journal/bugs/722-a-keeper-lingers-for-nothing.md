@@ -1,6 +1,6 @@
 # Bug 722: a keeper lingered for a minute with no pool
 
-**Found by** a tester of the operator's tools, under systemd. Stopping the owner and then its keeper took 60 s.
+**Found by** a check of the operator's tools, under systemd. Stopping the owner and then its keeper took 60 s.
 
 **The cause.** An owner that gave its pool up cleared the keeper, but left it a new receipt. A keeper lingers for any parcel.
 

@@ -1,6 +1,6 @@
 # Bug 723: after a drain that cannot end, the owner did not power off
 
-**Found by** a tester of the operator's procedures. Nothing is lost. That it did not restart either was [bug 725](725-a-restart-carries-a-drain-out.md).
+**Found by** a check of the operator's procedures. Nothing is lost. That it did not restart either was [bug 725](725-a-restart-carries-a-drain-out.md).
 
 **The cause.** An owner with an order to drain never left last copies on its disk, even when the whole fleet has stopped.
 

@@ -1,6 +1,6 @@
 # Bug 724: to format a fleet anew after a power cut leaves every disk unusable
 
-Found by a tester of the operator's procedures. The owners booted without masters, joined the new fleet, and used their disks only after `--fresh`.
+Found by a check of the operator's procedures. The owners booted without masters, joined the new fleet, and used their disks only after `--fresh`.
 
 **The cause.** Since [bug 404](404-a-foreign-disk-was-erased.md), a run erases only the disk of a fleet that it had joined itself.
 

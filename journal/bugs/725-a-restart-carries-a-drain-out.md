@@ -1,6 +1,6 @@
 # Bug 725: the restart that should cancel a drain carried it out first
 
-**Found by** a tester of the operator's procedures. The owner went on draining, which evicted 21 values of 150, and gave its pool up.
+**Found by** a check of the operator's procedures. The owner went on draining, which evicted 21 values of 150, and gave its pool up.
 
 **The cause.** `Restart::announce` refused any owner that was stopping, and one with an order to drain counts as that.
 

@@ -1,6 +1,6 @@
 # Bug 726: owners of two fleets shared their witness files
 
-**Found by** a tester of [bug 18's fix](18-old-backups.md#witness-records).
+**Found by** a check of [bug 18's fix](18-old-backups.md#witness-records).
 
 **How it showed.** Two fleets each had an owner on one host, named after it, with one folder for both. One overwrote the other's record, and a backup then elected itself.
 

@@ -1,6 +1,6 @@
 # Bug 727: heirs with kept pools and disks in doubt did not shut down
 
-**Found by** a tester who stopped a fleet that was waiting for `poolkv reclaim-disks`.
+**Found by** a check that stopped a fleet that was waiting for `poolkv reclaim-disks`.
 
 **The cause.** No row of a disk in doubt was claimed, and no value is written beside its row. So the kept pool's copies never counted as written.
 

@@ -1,6 +1,6 @@
 # Bug 728: a power cut after a lone master got a second stopped the fleet
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** Every node was back, but the new master's roll call waited for the owners, whose files still listed only the old one.
 

@@ -1,6 +1,6 @@
 # Bug 730: a closed disk with one damaged header was taken for a copy
 
-**Found by** a reader of the first fix of [bug 682](682-a-snapshot-passes-for-the-disk.md), which caused it. The owner went on awaiting a better disk. So a value that no disk had gave `Retry` for good, and `poolkv wait` did not end.
+**Found by** a reading of the first fix of [bug 682](682-a-snapshot-passes-for-the-disk.md), which caused it. The owner went on awaiting a better disk. So a value that no disk had gave `Retry` for good, and `poolkv wait` did not end.
 
 **Cause.** A label counts as open if either header is damaged, and an open label of a run that had closed its disk counted as a copy's.
 

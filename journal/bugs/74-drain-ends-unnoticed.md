@@ -1,6 +1,6 @@
 # Bug 74: `poolkv drain` succeeded after a restart had ended the drain
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** An owner crashed and was restarted during its drain. The tool said that nothing depended on it any more, while it took new copies.
 

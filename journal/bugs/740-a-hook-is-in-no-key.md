@@ -1,6 +1,6 @@
 # Bug 740: a hook on a layer was in no key
 
-**Found by** the fixer of K12, by reading.
+**Found by** work on K12, by reading.
 
 **How it showed.** A model with a forward hook, or with a `forward` that was set on one layer, had the name of a plain one. So a steered server would share its blocks with all others.
 

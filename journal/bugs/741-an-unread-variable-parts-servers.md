@@ -1,6 +1,6 @@
 # Bug 741: a variable that nothing reads parted equal servers
 
-**Found by** the fixer of K12, from a lead about [the fix of 663](663-a-plugins-own-switch.md), which caused it.
+**Found by** work on K12, from a lead about [the fix of 663](663-a-plugins-own-switch.md), which caused it.
 
 **How it showed.** Engines with different values of a variable such as `VLLM_OWN_POD_NAME` shared nothing. Those that Kubernetes sets for a service were already left out.
 

@@ -1,6 +1,6 @@
 # Bug 746: an `Interruptible` that threw during a write ended its process
 
-**Found by** a tester of the clients, as a lead.
+**Found by** a check of the clients, as a lead.
 
 **How it showed.** In C++, `should_stop` threw while a put or a commit awaited its answer, and `std::terminate` was called. Reads passed the exception on.
 

@@ -1,6 +1,6 @@
 # Bug 75: `latest_events` left the fences out
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** The guide says to stop `poolkv events` once it has reached `latest_events`. One that was stopped so missed a fence.
 

@@ -1,6 +1,6 @@
 # Bug 750: the tool of 0.2 finished an upgrade to 0.3, and reported a timeout
 
-**Found by** a tester of upgrades.
+**Found by** a check of upgrades.
 
 **How it showed.** Every daemon was of 0.3. The old tool's `upgrade finish` said after 30 s that the masters had not confirmed. The fleet had risen to format 12, with no way back.
 

@@ -1,6 +1,6 @@
 # Bug 755: a value that was pinned after it was written had an unpinned row
 
-**Found by** the fixer of bugs 700 and 702, by reading.
+**Found by** work on bugs 700 and 702, by reading.
 
 **How it showed.** With [bug 700](700-new-pins-shut-old-pins-out.md) fixed, new pins would still have shut out those that a put with `if_absent` had pinned.
 

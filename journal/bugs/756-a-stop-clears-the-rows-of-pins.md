@@ -1,6 +1,6 @@
 # Bug 756: a stop cleared pins' rows to make room, before their new rows were durable
 
-**Found by** the fixer of [bug 703](703-a-power-cut-after-a-move.md), who looked for the same mistake elsewhere.
+**Found by** work on [bug 703](703-a-power-cut-after-a-move.md), which looked for the same mistake elsewhere.
 
 **How it showed.** It was only read. A stopping owner had to fit a large value among small pins, and a power cut just then would have found those on no row.
 

@@ -1,6 +1,6 @@
 # Bug 76: moving the only master stranded its owners
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** A fleet's only master was moved as the guide said. No owner found it again, and to restart them loses every value.
 

@@ -1,6 +1,6 @@
 # Bug 760: Transformers' whole cache of remote code was in the key
 
-**Found by** a tester of [the fix of K12](K12-unjudged-settings.md), which caused it.
+**Found by** a check of [the fix of K12](K12-unjudged-settings.md), which caused it.
 
 **How it showed.** Equal engines shared nothing at a first start, or once a host had run another model.
 

@@ -1,6 +1,6 @@
 # Bug 761: a read that was done wrote to its buffers later
 
-**Found by** a tester of [the fix of K15](K15-a-call-that-misses-its-cancellation.md), which caused it.
+**Found by** a check of [the fix of K15](K15-a-call-that-misses-its-cancellation.md), which caused it.
 
 **How it showed.** A program saw `done()` and reused the buffer. A later `result()` wrote over it, even after the queue's `close()`.
 

@@ -1,6 +1,6 @@
 # Bug 763: a queued write copied without any bound
 
-**Found by** a tester of [the fix of K15](K15-a-call-that-misses-its-cancellation.md), which caused it.
+**Found by** a check of [the fix of K15](K15-a-call-that-misses-its-cancellation.md), which caused it.
 
 **How it showed.** In a loop, a save of 1 GiB with a timeout of 10 ms took 340. And 64 saves of one prefix of 16 MiB, which the pool had, took 1 GiB.
 

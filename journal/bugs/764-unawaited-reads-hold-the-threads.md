@@ -1,6 +1,6 @@
 # Bug 764: unawaited reads held up a queue's threads
 
-**Found by** a tester of [the fix of K15](K15-a-call-that-misses-its-cancellation.md), which caused it.
+**Found by** a check of [the fix of K15](K15-a-call-that-misses-its-cancellation.md), which caused it.
 
 **How it showed.** A get behind 1,000 prefetches timed out.
 

@@ -1,6 +1,6 @@
 # Bug 765: a reset dropped saves well within their timeout
 
-**Found by** a tester of [the fix of 59](59-reset-waits-in-the-callers-process.md), which caused it.
+**Found by** a check of [the fix of 59](59-reset-waits-in-the-callers-process.md), which caused it.
 
 **How it showed.** An owner paused for 1.2 s, and the prompt before a `sleep()` had no hit afterwards.
 

@@ -1,6 +1,6 @@
 # Bug 766: a file beside the launcher parted equal engines
 
-**Found by** a tester of [the fix of K12](K12-unjudged-settings.md), which caused it.
+**Found by** a check of [the fix of K12](K12-unjudged-settings.md), which caused it.
 
 **How it showed.** An unused `stability.py` that imported PyTorch cost all hits.
 

@@ -1,6 +1,6 @@
 # Bug 77: a reset right after the loss left groups stopped
 
-**Found by** a tester of the core.
+**Found by** a check of the core.
 
 **How it showed.** Two masters of three came back empty, and `poolkv reset` followed within two seconds. It succeeded, but the groups that the
 survivor had led stayed lost.

@@ -1,6 +1,6 @@
 # Bug 770: the watchdog ended an owner whose pool was not kept
 
-**Found by** a tester of [the owners' watchdog](K23-lasting-faults.md), which caused it.
+**Found by** a check of [the owners' watchdog](K23-lasting-faults.md), which caused it.
 
 **How it showed.** A keeper restarted while its owner hung. The watchdog ended the owner, and its pins were lost.
 

@@ -1,6 +1,6 @@
 # Bug 771: an upgrade obeyed an old order to be fresh
 
-**Found by** a tester of [the witness records' fixes](18-old-backups.md#the-records-own-gaps), which caused it.
+**Found by** a check of [the witness records' fixes](18-old-backups.md#the-records-own-gaps), which caused it.
 
 **How it showed.** An upgrade emptied a pool and a disk.
 

@@ -1,6 +1,6 @@
 # Bug 772: a delete was acknowledged before its witness record was synced
 
-**Found by** a tester of [the witness records' fixes](18-old-backups.md#the-records-own-gaps), which caused it.
+**Found by** a check of [the witness records' fixes](18-old-backups.md#the-records-own-gaps), which caused it.
 
 **How it showed.** With syncs of 200 ms, a delete was acknowledged unsynced.
 

@@ -1,6 +1,6 @@
 # Bug 773: the watchdog's restart undid a fence
 
-**Found by** a tester of [the owners' watchdog](K23-lasting-faults.md), which caused it.
+**Found by** a check of [the owners' watchdog](K23-lasting-faults.md), which caused it.
 
 **How it showed.** An owner was removed or replaced while it hung. Its restart joined again, and fenced the replacement.
 

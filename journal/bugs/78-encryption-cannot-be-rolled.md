@@ -1,6 +1,6 @@
 # Bug 78: encryption could not be turned on in a running fleet
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of the operator's tools.
 
 **How it showed.** After the first owner was restarted with `encrypt_data`, `poolkv wait` never passed. Going on left all values as single copies on
 the last owner.

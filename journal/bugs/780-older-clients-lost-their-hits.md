@@ -1,6 +1,6 @@
 # Bug 780: older clients lost their local hits
 
-**Found by** a tester of the first fix of [bug 27](27-stray-writes.md#clients-that-cannot-verify), which caused it. Bugs 781 to 783 have the same cause.
+**Found by** a check of the first fix of [bug 27](27-stray-writes.md#clients-that-cannot-verify), which caused it. Bugs 781 to 783 have the same cause.
 
 **How it showed.** For a client of 0.2, `contains_locally` was always false (780). A second view of a value was over budget (781), a stream gave no block before the last had come (782),
 and readers waited for each other's checks (783).

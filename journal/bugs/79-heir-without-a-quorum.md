@@ -1,6 +1,6 @@
 # Bug 79: a master that could not be elected was handed its groups again and again
 
-**Found by** a tester of the core, under load with seven masters and random lasting cuts.
+**Found by** a check of the core, under load with seven masters and random lasting cuts.
 
 **How it showed.** One of four masters or more kept its link to the root's leader, but reached no quorum. Leaders then changed 25 to 187 times in 40 s. If an owner restarted meanwhile,
 2 to 13% of the keys took no put and no get for as long as the cut lasted. No answer was wrong.

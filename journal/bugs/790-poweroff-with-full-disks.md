@@ -1,6 +1,6 @@
 # Bug 790: a host with a full disk does not power off without masters
 
-Found by a tester of the fixes of bugs 684 and 706. Nothing is lost.
+Found by a check of the fixes of bugs 684 and 706. Nothing is lost.
 
 **The cause, by reading.** Its pool has values that the disk lacks, and room for them takes a committed eviction.
 

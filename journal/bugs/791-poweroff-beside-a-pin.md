@@ -1,6 +1,6 @@
 # Bug 791: one pin kept a host with a bad disk on, once the masters had gone
 
-**Found by** a tester of the fixes of bugs 684 and 706.
+**Found by** a check of the fixes of bugs 684 and 706.
 
 **How it showed.** The master stopped, then the sound owner, and then one with a bad disk, which stayed for about 4,000 of 6,000 values. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # Bug 792: a put that was under way as the quorum went kept its holders on
 
-**Found by** a tester of the fixes of bugs 684 and 706. Nothing is lost.
+**Found by** a check of the fixes of bugs 684 and 706. Nothing is lost.
 
 **The cause.** An offered copy counted as unwritten, and only a leader ends an offer.
 

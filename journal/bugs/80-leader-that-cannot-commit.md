@@ -1,6 +1,6 @@
 # Bug 80: a leader that could not commit kept its groups
 
-**Found by** a tester of the core.
+**Found by** a check of the core.
 
 **How it showed.** Of five masters, one had a full disk, and a leader was cut off from two others. A quarter of the keys took no put, and no owner could join, though three masters were well and linked.
 Gets went on, and no answer was wrong.

@@ -1,6 +1,6 @@
 # Bug 800: an editable library was in no key
 
-**Found by** a tester of [the fix of 766](766-a-stray-file-parts-engines.md), which caused it.
+**Found by** a check of [the fix of 766](766-a-stray-file-parts-engines.md), which caused it.
 
 **How it showed.** Engines whose plugins had different such libraries shared, and one gave wrong tokens.
 
@@ -8,7 +8,7 @@
 
 **The first fix** also counted a package that is loaded, or has a distribution's name. A reader saw that this missed one that is imported later. Tests then showed two more gaps. Beside built files that a distribution lists, as with scikit-build, the source passed for kernels that the library had built. And a finder like Meson's names no real folder.
 
-**The fix.** The question is turned round. Whatever can be imported counts, but for a stray: a name in the engine's own source that is not loaded, that no distribution lists, and that only the launcher's folder provides. Unlisted files are left out only where their own folder has listed ones. In both vLLMs and SGLang, as the tests install them, every digest stayed the same. A tester then read that an old finder without `find_spec` would end the start, so such a one is not asked.
+**The fix.** The question is turned round. Whatever can be imported counts, but for a stray: a name in the engine's own source that is not loaded, that no distribution lists, and that only the launcher's folder provides. Unlisted files are left out only where their own folder has listed ones. In both vLLMs and SGLang, as the tests install them, every digest stayed the same. A check then read that an old finder without `find_spec` would end the start, so such a one is not asked.
 
 **What stays.** A stray that the engine does import later. Until then nothing tells it from the unused file of [766](766-a-stray-file-parts-engines.md). That is part of [K12](K12-unjudged-settings.md).
 

@@ -1,6 +1,6 @@
 # Bug 803: a clean stop voided an order to be fresh
 
-**Found by** a tester of the fix of [bug 771](771-an-old-order-to-be-fresh.md), which caused it.
+**Found by** a check of the fix of [bug 771](771-an-old-order-to-be-fresh.md), which caused it.
 
 **How it showed.** `SOCKET.fresh` was made, and the owner then stopped and started. It kept its values.
 

@@ -1,6 +1,6 @@
 # Bug 804: a second restart undid the fence after all
 
-**Found by** a tester of the fix of [bug 773](773-a-watchdog-undoes-a-fence.md).
+**Found by** a check of the fix of [bug 773](773-a-watchdog-undoes-a-fence.md).
 
 **How it showed.** An owner that was fenced while it hung joined again at its second restart.
 

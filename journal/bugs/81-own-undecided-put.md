@@ -1,6 +1,6 @@
 # Bug 81: a stopping owner went with the only copy of its own undecided put
 
-**Found by** a tester of the fixes of bugs 2 and 64.
+**Found by** a check of the fixes of bugs 2 and 64.
 
 **How it showed.** With R = 1, a worker overwrote a pinned value and got `OutcomeUnknown`, since its owner did not hear the masters. That owner was told to stop,
 and ended at its `--drain-timeout`. The put was committed with it as the only holder, so neither the old value nor the new one was left.

@@ -1,6 +1,6 @@
 # Bug 810: another owner's bad disk held up the moves of pins
 
-**Found by** a tester of the fixes to the disk. It came with the fix of [703](703-a-power-cut-after-a-move.md).
+**Found by** a check of the fixes to the disk. It came with the fix of [703](703-a-power-cut-after-a-move.md).
 
 **How it showed.** Beside an owner whose disk had hung since its start, a stop moved 288 of 600 pins in 30 s, and not all in 0.6 s. Repairs were as slow.
 

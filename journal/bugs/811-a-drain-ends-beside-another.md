@@ -1,6 +1,6 @@
 # Bug 811: a drained owner left with last copies though the fleet ran on
 
-**Found by** a tester of the disk, in the fix of [bug 723](723-a-stuck-drain-holds-the-host.md).
+**Found by** a check of the disk, in the fix of [bug 723](723-a-stuck-drain-holds-the-host.md).
 
 **How it showed.** Both owners had an order to drain, and one was stopped. It left once its time was over, and `poolkv remove` lost 27 of 80 pins. It also left if the other was only rebooting.
 

@@ -1,6 +1,6 @@
 # Bug 812: after a power cut, pins that were put again took their room twice
 
-**Found by** a tester of the fixes to the disk. It came with the fix of [700](700-new-pins-shut-old-pins-out.md).
+**Found by** a check of the fixes to the disk. It came with the fix of [700](700-new-pins-shut-old-pins-out.md).
 
 **How it showed.** Pools were 62% pinned. After a power cut the same 80 pins were put again, before `reclaim-disks`. 36 were refused, and then every unpinned put, until that order.
 

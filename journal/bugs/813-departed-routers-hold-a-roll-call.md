@@ -1,6 +1,6 @@
 # Bug 813: owners that have left in order hold up a roll call (open)
 
-**Found by** a tester, in the fix of [bug 705](705-a-cold-backup-needs-one-owner.md).
+**Found by** a check, in the fix of [bug 705](705-a-cold-backup-needs-one-owner.md).
 
 **How it shows.** Two holders run, and three cache-only owners have come and gone by SIGTERM. The only master restarts, and waits for `poolkv recover`. So it does if three of five owners were drained and stopped, but not removed.
 

@@ -1,6 +1,6 @@
 # Bug 82: a master that had missed a reset obeyed a forged one
 
-**Found by** a tester of the fixes of bugs 1 and 49.
+**Found by** a check of the fixes of bugs 1 and 49.
 
 **How it showed.** m1 was reset alone, and the owners followed it. Then m0 started on its old disk, cut off from the other masters only. It obeyed a forged reset, and every
 value was lost, if m1 had stood still for six seconds, or if the fleet was healthy on disks that m0 did not know. `poolkv reset` refused both. An empty disk beside m0 obeyed too.
@@ -23,7 +23,7 @@ of every owner that reaches it. A check-in and its answer have a byte more each.
 **What was not chosen.** The tool also wants every owner heard or named. A master cannot, since a forger would name them all, and an owner that has burnt is never heard again.
 
 **What failed.** At first only the master that was in the middle of a reset overlooked orphaned owners. In the simulator, the empty disks beside it then never obeyed
-an interrupted reset. Now such a master says so, and an owner that hears one is not orphaned. A tester then found that a master which had been formatted by mistake
+an interrupted reset. Now such a master says so, and an owner that hears one is not orphaned. A check then found that a master which had been formatted by mistake
 said so too. It no longer does: `test_a_master_that_has_missed_a_reset_obeys_no_forgery_beside_one_formatted_by_mistake`.
 
 ## How it ended

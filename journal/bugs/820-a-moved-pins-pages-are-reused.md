@@ -1,6 +1,6 @@
 # Bug 820: a power cut beside a large pin lost old pins
 
-**Found by** a tester, in the fix of [bug K5](K5-pins-in-one-tier.md), which caused it.
+**Found by** a check, in the fix of [bug K5](K5-pins-in-one-tier.md), which caused it.
 
 **How it showed.** Small pins had moved on the disk to make way for a large one, and the power failed as its first pages landed. Up to 6 of 60 were lost, also with two copies, since both holders move the same pins.
 

@@ -1,6 +1,6 @@
 # Bug 821: with one late link between masters, pins passed their quota
 
-**Found by** a tester. Release 0.2 has it too.
+**Found by** a check. Release 0.2 has it too.
 
 **How it showed.** One master's messages reached the root's leader a second late. Under a pin quota of 8 MiB, 11 or 12 MiB were pinned.
 

@@ -1,6 +1,6 @@
 # Bug 822: a clear while pins moved gave several values one row on the disk
 
-**Found by** a tester of the disk. It came with the fix of [703](703-a-power-cut-after-a-move.md).
+**Found by** a check of the disk. It came with the fix of [703](703-a-power-cut-after-a-move.md).
 
 **How it showed.** A tenant cleared its namespace during a drain, and again later. Of 200 later pins in another namespace, 48 were gone after an orderly reboot. There was no fault.
 

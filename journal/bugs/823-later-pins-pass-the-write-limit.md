@@ -1,6 +1,6 @@
 # Bug 823: values that are pinned later are written beyond the limit
 
-**Found by** a tester of the disk. It came with the fix of [755](755-rows-that-hide-their-pins.md), which was worse.
+**Found by** a check of the disk. It came with the fix of [755](755-rows-that-hide-their-pins.md), which was worse.
 
 **How it showed.** Under a limit that allowed 4.3 MiB, to pin 20 MiB of values that were on the disk wrote all of them within seconds.
 

@@ -1,6 +1,6 @@
 # Bug 83: backups overwrote the last entry of a right disk
 
-**Found by** a tester of [bug 60's fix](60-every-voter-restored.md).
+**Found by** a check of [bug 60's fix](60-every-voter-restored.md).
 
 **How it showed.** Every master ran on a backup while no owner was heard, and the right disks went back one at a time. A shard that had taken just one put
 since the backup lost it on all of them. When the owners returned, the fleet stopped, and only a reset went on.

@@ -1,6 +1,6 @@
 # Bug 830: beside a store that was given up, vLLM stopped all requests
 
-**Found by** a tester of [the fix of K20](K20-a-stalled-lmcache-server.md).
+**Found by** a check of [the fix of K20](K20-a-stalled-lmcache-server.md).
 
 **How it showed.** While LMCache's server stalled, requests that outgrew the free pages were never preempted, and one that did not fit held up all behind it.
 

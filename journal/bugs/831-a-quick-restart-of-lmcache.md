@@ -1,6 +1,6 @@
 # Bug 831: vLLM missed a quick restart of LMCache's server
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** The server was back between two heartbeats. vLLM then got no more hits, or stalled at each store.
 

@@ -1,6 +1,6 @@
 # Bug 832: behind LMCache, one model in two folders shared nothing
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A server on a copy of the folder got no hit.
 

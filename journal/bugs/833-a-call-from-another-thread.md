@@ -1,6 +1,6 @@
 # Bug 833: a put that a thread has seen cancelled saves later bytes
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** A thread gave `queue.put(key, buffer)` to `run_coroutine_threadsafe`, cancelled that future, and reused the buffer. Another host read the later bytes. Release 0.2 does the same, and its manual says to make each call inside the coroutine that awaits it.
 

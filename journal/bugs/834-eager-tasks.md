@@ -1,6 +1,6 @@
 # Bug 834: a read misses the cancellation of an eager task
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** With Python 3.12's `eager_task_factory`, a task got a read as its argument and was cancelled. A later `await` wrote over the reused buffer.
 

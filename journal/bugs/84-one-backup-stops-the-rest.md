@@ -1,6 +1,6 @@
 # Bug 84: one backup with a later term stopped a majority of good disks
 
-**Found by** a tester of [bug 60's fix](60-every-voter-restored.md).
+**Found by** a check of [bug 60's fix](60-every-voter-restored.md).
 
 **How it showed.** Backups of every master elected while no owner was heard. Then two right disks of three went back, or four of five, and no shard ever had a leader.
 

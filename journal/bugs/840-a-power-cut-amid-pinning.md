@@ -1,6 +1,6 @@
 # Bug 840: a power cut lost old values that were just being pinned
 
-**Found by** a tester of the operator's procedures, in the fix of [bug 755](755-rows-that-hide-their-pins.md), which caused it.
+**Found by** a check of the operator's procedures, in the fix of [bug 755](755-rows-that-hide-their-pins.md), which caused it.
 
 **How it showed.** On a full disk, 4 of 40 values were lost that had been durable for seconds.
 

@@ -1,6 +1,6 @@
 # Bug 841: a power cut just after a drain loses old unpinned values
 
-**Found by** a tester of power cuts. Release 0.2 has it too.
+**Found by** a check of power cuts. Release 0.2 has it too.
 
 **How it shows.** With R = 1 and sound disks, three cuts just after `poolkv drain` lost 73, 0 and 5 of 160 values. A cut 2 s later lost none, and nor did three tries with R = 2.
 

@@ -1,6 +1,6 @@
 # Bug 842: the manual's shutdown did not end amid a drain
 
-**Found by** a tester of the operator's procedures, in the first fix of [bug 811](811-a-drain-ends-beside-another.md). Nothing is lost.
+**Found by** a check of the operator's procedures, in the first fix of [bug 811](811-a-drain-ends-beside-another.md). Nothing is lost.
 
 **How it showed.** All owners were stopped at once. One that was being drained stayed for its last copies until the masters had gone, and the manual stops those last.
 

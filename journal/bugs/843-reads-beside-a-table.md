@@ -1,6 +1,6 @@
 # Bug 843: each read that went to a task beside a large table froze the loop
 
-**Found by** a tester of [the fix of 711](711-calls-in-tasks-freeze-the-loop.md), which caused it.
+**Found by** a check of [the fix of 711](711-calls-in-tasks-freeze-the-loop.md), which caused it.
 
 **How it showed.** `create_task(finish(read, table))` took 760 ms with a million tuples.
 

@@ -1,6 +1,6 @@
 # Bug 85: the first right disk cleared all the other backups
 
-**Found by** a tester of [bug 66's fix](66-idle-groups-on-backups.md).
+**Found by** a check of [bug 66's fix](66-idle-groups-on-backups.md).
 
 **How it showed.** Every master ran on a backup. One right disk went back, and later the masters were stopped one by one, that one first, and started on their right disks.
 Meanwhile idle shards had saved puts on the two backups alone. The right disks lacked those, the fleet stopped, and only a reset went on.

@@ -1,6 +1,6 @@
 # Bug 850: a pin that fits no gap between other pins is never written
 
-Found by the fixer of [bug 756](756-a-stop-clears-the-rows-of-pins.md), in 1 of 100 random disks, with and without that fix.
+Found by work on [bug 756](756-a-stop-clears-the-rows-of-pins.md), in 1 of 100 random disks, with and without that fix.
 
 **How it shows.** The disk has the room, but only in short gaps between large pins. The new pin stays in memory, so a power cut of all its holders loses it, and the stop of its last holder does not end.
 

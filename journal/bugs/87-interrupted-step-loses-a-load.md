@@ -1,6 +1,6 @@
 # Bug 87: an interrupted step loses the end of a load
 
-**Found by** a tester of the fix of bug 69.
+**Found by** a check of the fix of bug 69.
 
 It broke promise V3, as a stall. It needs a vLLM in its caller's process, whose caller goes on after a step has raised. A server ends instead.
 

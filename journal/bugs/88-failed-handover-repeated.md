@@ -1,6 +1,6 @@
 # Bug 88: a handover that failed was repeated for ever
 
-**Found by** a tester of the fix of [bug 79](79-heir-without-a-quorum.md).
+**Found by** a check of the fix of [bug 79](79-heir-without-a-quorum.md).
 
 **How it showed.** Of five masters, one took 900 ms for each sync, and another needed that one for a quorum. After an owner's restart, 7 to 16% of the keys took no put and no get.
 With four masters, 400 ms of lag on two links of one master did the same.

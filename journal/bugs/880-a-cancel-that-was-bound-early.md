@@ -1,6 +1,6 @@
 # Bug 880: a read misses a `cancel` that was bound early
 
-**Found by** a tester of the fix of [802](802-an-interrupt-fills-reused-buffers.md).
+**Found by** a check of the fix of [802](802-an-interrupt-fills-reused-buffers.md).
 
 **How it showed.** A task set `call_later(t, task.cancel)` or a signal's handler, made reads, caught the cancellation and reused the buffers. The unawaited reads then filled them.
 

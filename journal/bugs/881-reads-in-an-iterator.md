@@ -1,6 +1,6 @@
 # Bug 881: a read misses the cancellation of a task that got it indirectly
 
-**Found by** a tester of the fix of [802](802-an-interrupt-fills-reused-buffers.md).
+**Found by** a check of the fix of [802](802-an-interrupt-fills-reused-buffers.md).
 
 **How it showed.** A task got reads in `dict.values()`, in a generator or as another task's result, and was cancelled. They then filled the reused buffers.
 

@@ -1,6 +1,6 @@
 # Bug 885: a failover let a held drain move pins into memory
 
-**Found by** a tester of the second fix of [703](703-a-power-cut-after-a-move.md).
+**Found by** a check of the second fix of [703](703-a-power-cut-after-a-move.md).
 
 **How it showed.** A drain waited for a sound disk, and the masters restarted in turn. A power cut then took up to 29 of 60 pins.
 

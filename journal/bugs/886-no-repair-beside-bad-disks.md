@@ -1,6 +1,6 @@
 # Bug 886: after a shutdown beside bad disks, pins were never repaired
 
-**Found by** a tester of the second fix of [703](703-a-power-cut-after-a-move.md), which caused it.
+**Found by** a check of the second fix of [703](703-a-power-cut-after-a-move.md), which caused it.
 
 **How it showed.** The owner with the only sound disk stopped, and stayed away. The loss of another, 75 s later, took 18 to 22 of 60 pins.
 

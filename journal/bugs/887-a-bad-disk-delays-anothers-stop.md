@@ -1,6 +1,6 @@
 # Bug 887: with one copy, another owner's bad disk delayed a stop
 
-**Found by** a tester of the second fix of [703](703-a-power-cut-after-a-move.md), which caused it, and by the simulator.
+**Found by** a check of the second fix of [703](703-a-power-cut-after-a-move.md), which caused it, and by the simulator.
 
 **How it showed.** The stop took all of `--drain-timeout`, and its pins then gave `Retry`.
 
@@ -8,4 +8,4 @@
 
 **Fix.** Only spare copies are held at a stop. So 703 stays open for the others.
 
-**Test.** `poolkv-sim --disks` caught it with seeds 856000 and 856138. The tester's stop now takes 0.6 s.
+**Test.** `poolkv-sim --disks` caught it with seeds 856000 and 856138. The check's stop now takes 0.6 s.

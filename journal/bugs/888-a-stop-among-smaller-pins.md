@@ -1,6 +1,6 @@
 # Bug 888: a stop does not end if a large pin must go among smaller ones that fit no gap
 
-Found by a tester of the fix of [bug 756](756-a-stop-clears-the-rows-of-pins.md). It is [bug 850](850-a-pin-fits-no-gap.md) with smaller pins in the way, and the disk may be half empty.
+Found by a check of the fix of [bug 756](756-a-stop-clears-the-rows-of-pins.md). It is [bug 850](850-a-pin-fits-no-gap.md) with smaller pins in the way, and the disk may be half empty.
 
 **How it shows.** Of 24 layouts that were chosen to be hard, 18 hung before that fix, and 18 after it. One got better, and one that had stopped at once now hangs.
 

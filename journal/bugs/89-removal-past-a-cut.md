@@ -1,6 +1,6 @@
 # Bug 89: a running master with a dead link was never done leaving
 
-**Found by** a tester of the fixes of bugs 79 and 80, with four and seven masters under random cuts.
+**Found by** a check of the fixes of bugs 79 and 80, with four and seven masters under random cuts.
 
 **How it showed.** The link between two masters stayed down, and one of them was removed. `poolkv remove-master` said for ever that it "has replicas of" some shards.
 The fleet served, and nothing was lost.

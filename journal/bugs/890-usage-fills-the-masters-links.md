@@ -1,6 +1,6 @@
 # Bug 890: counts of usage filled the masters' links
 
-**Found by** a tester of the fix of [821](821-a-late-link-passes-the-pin-quota.md), which caused it.
+**Found by** a check of the fix of [821](821-a-late-link-passes-the-pin-quota.md), which caused it.
 
 **How it showed.** With 1,000 namespaces and one quota, three masters sent 10 MB a second, and not 0.8. On a network of 50 Mbit/s, puts fell to a tenth.
 

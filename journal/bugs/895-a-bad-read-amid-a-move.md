@@ -1,6 +1,6 @@
 # Bug 895: a moment of bad reads ended pins that were being moved
 
-**Found by** a tester of the second fix of [702](702-a-second-power-cut.md), which caused it.
+**Found by** a check of the second fix of [702](702-a-second-power-cut.md), which caused it.
 
 **How it showed.** Both disks gave flipped bytes for half a second while unclaimed pins moved. 12 of 58 were lost, though their bytes were sound.
 

@@ -1,6 +1,6 @@
 # Bug 896: unclaimed pins whose reads have failed never move
 
-**Found by** a tester of the second fix of [702](702-a-second-power-cut.md). It is what remains of that bug.
+**Found by** a check of the second fix of [702](702-a-second-power-cut.md). It is what remains of that bug.
 
 **How it showed.** The disks failed for 16 s while a large pin waited for room. 15 s after they were mended it was still unwritten, and a power cut lost it.
 

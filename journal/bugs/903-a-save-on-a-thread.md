@@ -1,6 +1,6 @@
 # Bug 903: the manual's way to save large values saved later bytes
 
-**Found by** a tester of the clients.
+**Found by** a check of the clients.
 
 **How it showed.** A program gave `store.save` to `asyncio.to_thread`, as the manual said, cancelled the wait and reused the buffer. Another host read the later bytes.
 

@@ -1,6 +1,6 @@
 # Bug 909: a worker that called `exec` kept its leases and its place
 
-**Found by** a tester of long-running fleets.
+**Found by** a check of long-running fleets.
 
 **How it showed.** Four reloads with views made other workers' puts fail. 290 without views locked every worker out.
 

@@ -1,6 +1,6 @@
 # Bug 96: where every disk was slow, the groups went round and served nothing
 
-**Found by** a tester of the fix of [bug 88](88-failed-handover-repeated.md), as a lead, and shown on real processes by a tester of the core.
+**Found by** a check of the fix of [bug 88](88-failed-handover-repeated.md), as a lead, and shown on real processes by a check of the core.
 
 **How it showed.** Each sync of each master's log took 550 or 800 ms. Within ten seconds most keys took no put, and stayed so. Three masters changed leaders over 100 times in 40 s.
 Nothing was lost, and no answer was wrong.
@@ -14,7 +14,7 @@ A campaign is given at least twice the time that the disk has taken in each of i
 **The tests.** `SlowDisksTest`, and `test_every_key_takes_puts_while_all_the_masters_disks_are_slow`. With the fix, three and five real masters changed no leader at 550 and 800 ms. At 1.2 s they changed once, and no key waited for over 10 s.
 
 **What the fix broke.** With no steady heir, a leader that the map had left out stayed too, so `poolkv remove-master` did not end while the disks were slow. Such a leader now takes any heir.
-A tester of the fix found that, and `ALeaderThatIsNoLongerPlacedGoesThoughNoTransferTargetIsSteady` shows it.
+A check of the fix found that, and `ALeaderThatIsNoLongerPlacedGoesThoughNoTransferTargetIsSteady` shows it.
 
 A master with a fast disk among slow ones also gave their votes too little time, and a fifth of the keys or more took no put for 40 to 100 s. So the wait now doubles with each term that ends without a leader, up to 6.4 s.
 With three slow disks of four, every key then took a put within 15 s. With syncs of 1.5 to 2.5 s on a busy machine, it took up to half a minute. The test is `TheOnlyMasterWithAFastDiskGivesTheOthersTimeToVote`.

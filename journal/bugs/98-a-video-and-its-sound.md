@@ -1,6 +1,6 @@
 # Bug 98: a video and its sound were not both in the keys
 
-**Found by** a tester of the connectors.
+**Found by** a check of the connectors.
 
 **How it showed.** With Qwen2.5-Omni and `use_audio_in_video`, a server on another host gave wrong tokens for a video that it had been given with another sound. Through LMCache it was the other way round:
 two silent videos shared their chunks. No fault was needed.

@@ -1,6 +1,6 @@
 # Bug K1: a start before the disk was mounted gave its values up
 
-**Found by** a reader of the manual, which warned of it. One such start of both holders lost 40 pins of 40.
+**Found by** a reading of the manual, which warned of it. One such start of both holders lost 40 pins of 40.
 
 **Cause.** A blank folder had no pool id, so the owner registered with a new one, and the root stopped awaiting its
 predecessor.

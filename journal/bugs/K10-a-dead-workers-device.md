@@ -1,6 +1,6 @@
 # Bug K10: a dead worker's device wrote into another value
 
-**Found by** a reading of the documents, and shown by a tester of the clients.
+**Found by** a reading of the documents, and shown by a check of the clients.
 
 **How it showed.** A worker gave an `in_place` slot's pages to a device and was killed. The late write became part of another worker's value, under a valid checksum.
 

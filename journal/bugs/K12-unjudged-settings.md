@@ -1,6 +1,6 @@
 # Bug K12: whatever nobody had thought of was left out of the keys
 
-**Found by** a reader of the documents, and a tester of the connectors.
+**Found by** a reading of the documents, and a check of the connectors.
 
 **How it showed.** Servers shared blocks though they differed in a request's `extra_args`, Llama 4's `attn_temperature_tuning`, the workers' class, or a variable that only a kernel reads, such as `SGLANG_USE_FIA_NZ`.
 

@@ -1,6 +1,6 @@
 # Bug K13: pages that no step had written could be saved
 
-**Found by** a reader of the journal.
+**Found by** a reading of the journal.
 
 **How it showed.** vLLM 0.32 skips the draft for a whole step if one request is too long for it, and we saved the draft's pages. After a Ctrl-C, the next step hit pages that the interrupted one had left unwritten.
 

@@ -1,6 +1,6 @@
 # Bug K14: a clear just after an upgrade missed some of an engine's processes
 
-**Found by** a reader of the known issues.
+**Found by** a reading of the known issues.
 
 **How it showed.** For 5 s after an upgrade from 0.1 was finished, a process could stay in the default namespace, and hit there after a clear of its own.
 

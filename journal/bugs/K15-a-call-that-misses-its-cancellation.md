@@ -1,6 +1,6 @@
 # Bug K15: a call missed the cancellation of the task that it was handed to
 
-**Found by** a reader of the documents. A tester of the clients showed it.
+**Found by** a reading of the documents. A check of the clients showed it.
 
 **How it showed.** `create_task(helper(queue.put(key, buffer)))` was cancelled before it started. The caller saw that and reused the buffer, and another host read the later bytes.
 

@@ -1,6 +1,6 @@
 # Bug K16: values that end in their own CRC32C share one checksum
 
-**Found by** a reading of the journal, and shown by a tester of the clients.
+**Found by** a reading of the journal, and shown by a check of the clients.
 
 **How it showed.** One such value is written over another's copy in memory, and a read gives the wrong bytes.
 

@@ -1,6 +1,6 @@
 # K19: owners cannot vouch for a master's disk
 
-**Found by** a reader of the guarantees. With one master of three dead, restarting a second stops the fleet until the
+**Found by** a reading of the guarantees. With one master of three dead, restarting a second stops the fleet until the
 first is back or is given up, though two disks are good. The proposal was to go on if every live owner is heard, and none
 has seen more than the better log has.
 

@@ -1,6 +1,6 @@
 # Bug K20: a stalled LMCache server held a request without limit
 
-**Found by** a reader of the documents.
+**Found by** a reading of the documents.
 
 **How it showed.** A request whose load had begun waited for as long as LMCache's server stalled, and for ever if it had died behind a proxy.
 

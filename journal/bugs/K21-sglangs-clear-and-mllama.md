@@ -1,6 +1,6 @@
 # Bug K21: SGLang's scheduler waited for a clear, and a short hit could crash Mllama
 
-**Found by** a reader of SGLang's code. Neither was seen on a whole server, which needs a GPU.
+**Found by** a reading of SGLang's code. Neither was seen on a whole server, which needs a GPU.
 
 **How it showed.** With a silent store, a clear stopped the scheduler for 10 s. A hit can end among Mllama's encoder tokens, which SGLang takes only whole.
 

@@ -1,6 +1,6 @@
 # Bug K23: four lasting faults that nothing got round
 
-**Found by** a reader of the journal, which admitted each. All four are fixed, but for [one case](#an-owner-that-reaches-only-a-minority) of the first, and for owners in the last.
+**Found by** a reading of the journal, which admitted each. All four are fixed, but for [one case](#an-owner-that-reaches-only-a-minority) of the first, and for owners in the last.
 
 **A few owners cannot reach a leader.** It kept its shards unless a quarter of the owners would gain, so one owner of six went unserved for as long as its link was down. A leader now also hands over if for 25 s it reaches fewer
 owners than a quorum of its voters does, and gets nothing back meanwhile. We compare with a quorum and not with the best, or one bad host could heap a large fleet's load on one master. A master that is short of cores is exempt,

@@ -1,6 +1,6 @@
 # Bug K26: whoever could read a disk's folder could lock its owner out
 
-**Found by** a reader of bug 50, which was fixed only for masters. It lost 40 pins of 40, by bug 354. A tester of the
+**Found by** a reading of bug 50, which was fixed only for masters. It lost 40 pins of 40, by bug 354. A check of the
 disk saw by reading that a former run which hung for 3 s would do the same.
 
 **Cause.** The lock was on the folder, and the owner gave the disk up after three seconds.

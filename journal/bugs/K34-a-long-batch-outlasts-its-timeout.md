@@ -1,6 +1,6 @@
 # Bug K34: a long batch outlasts a short timeout
 
-**Found by** a reader of the promises, in what [an earlier fix](long-batch-overruns-its-timeout.md) had left.
+**Found by** a reading of the promises, in what [an earlier fix](long-batch-overruns-its-timeout.md) had left.
 
 **How it showed.** With a paused owner, 200,000 keys and a timeout of 0.1 s, Python's `get_many` takes 0.18 s, `get_many_into` 0.21 s and `put_many` 0.15 s.
 

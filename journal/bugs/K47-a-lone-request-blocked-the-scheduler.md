@@ -1,6 +1,6 @@
 # Bug K47: a lone request blocked vLLM's scheduler, and a test allowed for it
 
-**Found by** a reader of the promises.
+**Found by** a reading of the promises.
 
 **How it showed.** The scheduler is promised never to wait for poolkv. An engine with one request waited up to 10 ms a step for its lookup, and as long for its load. The test of bug 59 had been loosened to match.
 

@@ -1,6 +1,6 @@
 # K50: signals that no operator had meant ended daemons
 
-**Found by** a developer, two of whose test processes died of a SIGHUP. A tester of the operator's tools read that Kubernetes sends SIGTERM again if
+**Found** when two test processes died of a SIGHUP. A check of the operator's tools read that Kubernetes sends SIGTERM again if
 its kubelet restarts. On the released programs, that lost every last copy of a stopping owner.
 
 **The cause.** SIGHUP had its default action, and any second stop signal was taken for consent.

@@ -1,6 +1,6 @@
 # Bug K9: a former fleet's masters captured owners
 
-**Found by** a reader of the journal, and shown on real daemons: 40 pins of 40 were not found, under a healthy status.
+**Found by** a reading of the journal, and shown on real daemons: 40 pins of 40 were not found, under a healthy status.
 
 **The cause.** An owner with another fleet's disk counted at a roll call, so that a new founding would not wait for owners with former disks. But that other fleet may be the later one.
 

@@ -1,6 +1,6 @@
 # Three snippets of the manual failed as printed
 
-**Found by** a tester who followed the manual as a new user.
+**Found by** a check that followed the manual as a new user.
 
 **How it showed.** The C++ one lacked `std::chrono_literals`. Python's `with store.get(key)` raised on a miss. The commands for namespaces named no fleet.
 

@@ -1,6 +1,6 @@
 # Sliding an empty value gave memmove a null pointer
 
-**Found** on this round's list of bugs, which names no finder.
+How it was found is not recorded.
 
 **How it showed.** As undefined behaviour only.
 
