@@ -65,6 +65,25 @@ So a test whose node had ended by itself could kill another test's. The harness 
 An owner that stays away for two seconds is summoned on a thread, which the master joined only at its next summons, and so not at
 its exit. That thread is now detached. The harness says with which status a daemon has ended, and shows its log.
 
+## A get of 9.4 s in the scenario *calls*
+
+One run had a get of a Python worker with a timeout of 2 s that took 9.4. Its record was not kept, so the cause is inferred. The first guess was a forked
+child, which notes no stalls, but the log's name ruled that out. The second was the record's own write, which is timed with the call. It took 12 ms at most.
+
+In eight more runs on crowded cores, the latest call by far was an awaited stream that had 1,024 tiny blocks at hand. It was 1.97 s late, and the check allows 2.
+Such a prefix is rare there, since any deleted key ends it. With 1,400 blocks that all exist, on two crowded cores, three runs took:
+
+| | Alone | Beside a thread that computes, as each of those workers has |
+|---|---|---|
+| A stream that blocks | 0.01 to 0.03 s | 0.03 to 0.08 s |
+| An awaited stream, with one run of the event loop for each block | 0.5 to 1.4 s | 1.4 to 8.0 s |
+
+No step waited for a block. A stream is documented to give a block at hand however late it is, so the check had counted the caller's own turns against the library.
+The awaiting caller now closes a stream 32 blocks after its timeout. The check, its limits and the other callers are unchanged, and those still take every late block.
+
+An awaited stream goes through its queue's thread for each block. Taking the blocks at hand in one turn would spare that, but only tiny blocks would gain much,
+and it would change the code that keeps [a lost block](bugs/164-a-lost-block.md) from being taken for the next. It is not built.
+
 ## Two that are traced, and not yet cured
 
 Each failed once, with 36 tests on 12 cores. Injected stalls show both causes in older commits too, and neither loses a value.

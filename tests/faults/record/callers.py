@@ -4,10 +4,12 @@ import asyncio
 import functools
 import random
 import select
+import time
 
 import poolkv
 
 WRITES = ("put", "save", "delete", "commit", "clear")
+LATE_BLOCKS = 32  # How many blocks an awaiting caller takes from a stream after its timeout.
 
 
 def given_up(call: str) -> poolkv.Error:
@@ -90,10 +92,18 @@ class Awaited(Caller):
         self._calls, self._loop = self._queue(polled=False), asyncio.new_event_loop()
 
     def restore_stream(self, *arguments, **options):
+        """A block at hand is given however late, and a turn of the loop can wait 5 ms for the GIL.
+
+        So a caller that took a thousand late blocks would itself outlast the timeout by seconds.
+        """
+        deadline, late = time.monotonic() + options["timeout"], 0
         views = self._calls.restore_stream(*arguments, **options)
         try:
-            while view := self._run("restore_stream", lambda: anext(views, None)):
+            while late < LATE_BLOCKS and (
+                view := self._run("restore_stream", lambda: anext(views, None))
+            ):
                 yield view
+                late += time.monotonic() > deadline
         finally:
             self._loop.run_until_complete(views.aclose())
 
