@@ -23,7 +23,7 @@ That last claim was wrong once owners dropped cached copies within milliseconds.
 copy just as it is named, and then asks again, comes after its own reader, and each waits for the other.
 With three small, churning pools and R = 1, about one restore in 5,000 took from 0.7 to 2.9 s, where the
 p99 was 8 ms. A pull now names its reader, and a relay that lacks the bytes declines one of its own
-sources. A cycle of three or more still ends only by patience.
+sources. A cycle of three or more still ends only by patience: see [below](#a-cycle-on-600-hosts).
 
 Only if both fail does a reader turn to the holders: at once if one has declined or is dead, and
 after 400 ms more for each if both are silent. A stopped relay now costs 35 to 38 ms (five gets).
@@ -74,6 +74,19 @@ for. Caches that are dropped in the middle of a fan-out shift the places in the 
 
 Quorum reads go to the holders and not into the tree, so each holder may send [four copies more](quorum-reads.md#the-cap-on-readers).
 The waits that this page gives for a silent source have since become [shorter](slow-sources.md#asking-the-other-after-2-ms).
+
+## A cycle on 600 hosts
+
+Once in about 25 starts of new prompts on [600 hosts](where-the-time-goes.md), 335 hosts stood still for up to 4 s. Their 2,680 transfers began over
+two seconds, and all ended together, 4.0 s after the first. That is `kLongestRelayWait`, so they all waited behind one relay that had no bytes.
+
+No log says why it had none, but a cycle fits. A relay that drops its unfinished copy and asks again goes to the end of the list, while its readers
+still wait for it. If it was a root, it is then sent into its own subtree, which is half of the hosts, for 340 of 592 sizes of the tree.
+[Two tests](relays-in-a-circle.patch) show that, and that three relays in a circle are still waiting after 3.9 s. No answer is wrong.
+
+**It is not cured.** A shorter limit would fail the long prefixes on slow links that the 4 s are for. To put off the `Forget` could make a leader forget a
+later grant. The cure is to keep an order that a second ask cannot change: the leader numbers each value's grants, and a relay keeps only readers with
+a later number waiting. That adds a field to `Found` and one to `Route`, and would replace both the check for a cycle of two and the limit's first purpose.
 
 ## No cancelling
 

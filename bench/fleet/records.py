@@ -53,6 +53,11 @@ def requests_of(host: Record) -> dict[str, Column]:
     return columns | {"due": due, "host": np.full(len(due), host["index"])}
 
 
+def round_trips_us(host: Record, phase: Phase) -> Column:
+    at, took = np.array(host["round_trips"] or [[], []])
+    return np.asarray(took[(at >= phase.begin) & (at < phase.end)])
+
+
 def growth(machine: Record, phase: Phase) -> Counter[str]:
     """Of the kernel's counts. `at` gives the seconds between the two samples."""
     first, last = (
@@ -78,13 +83,9 @@ class Fleet:
         self.requests = Requests(
             {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
         )
-        self._round_trips = np.concatenate(
-            [host["round_trips"] for host in self.hosts if host["round_trips"]], axis=1
-        )
 
     def round_trips_us(self, phase: Phase) -> Column:
-        at, took = self._round_trips
-        return np.asarray(took[(at >= phase.begin) & (at < phase.end)])
+        return np.concatenate([round_trips_us(host, phase) for host in self.hosts])
 
     def struck_hosts(self, phase: Phase) -> list[int]:
         """Those whose owners are down, or start, in this phase."""
@@ -108,12 +109,15 @@ class Fleet:
         requests = self.requests.during(phase)
         return requests.where(~np.isin(requests["host"], self.struck_hosts(phase)))
 
-    def counted(self, phase: Phase, metric: str) -> float:
-        """By all owners in this phase. A count that has fallen has begun again."""
+    def counts(self, phase: Phase, metric: str) -> list[float]:
+        """By each owner in this phase. A count that has fallen has begun again."""
         number = self.plan.phases.index(phase)
-        total = 0.0
+        grown = []
         for host in self.hosts:
             counts = [0, *(metrics.get(metric, 0) for metrics in host["metrics"])]
             before, after = counts[number : number + 2]
-            total += after - before if after >= before else after
-        return total
+            grown.append(after - before if after >= before else after)
+        return grown
+
+    def counted(self, phase: Phase, metric: str) -> float:
+        return sum(self.counts(phase, metric))

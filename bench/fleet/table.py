@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from bench.fleet.plans import Phase
-from bench.fleet.records import Fleet, Record, Requests, growth, percentile
+from bench.fleet.records import Fleet, Record, Requests, growth, percentile, round_trips_us
 
 Row = dict[str, str]
 
@@ -56,6 +56,7 @@ def service(fleet: Fleet) -> Iterator[Row]:
         reads = max(1, fleet.counted(phase, "owner_reads_total"))
         by_masters = fleet.counted(phase, "owner_reads_by_masters_total")
         sound = some.where(np.isin(some["host"], fleet.hosts_with_their_cores(phase)))
+        dropped = some["refused_puts"].sum() - some.saves()["refused_puts"].sum()
         everyone = fleet.requests.during(phase)
         struck = everyone.where(np.isin(everyone["host"], fleet.struck_hosts(phase)))
         yield {
@@ -73,8 +74,24 @@ def service(fleet: Fleet) -> Iterator[Row]:
             "Reads by masters": f"{by_masters / reads:.1%}",
             "Failed": f"{some['failed'].sum()}",
             "Puts refused": f"{some.share('refused_puts', 'puts'):.2%}",
+            "Of those, dropped by a worker": f"{dropped / max(1, some['refused_puts'].sum()):.0%}",
             "Links opened": f"{fleet.counted(phase, 'transfer_connections_opened_total'):.0f}",
         }
+
+
+def mirrors(fleet: Fleet) -> Iterator[Row]:
+    """A miss needs both mirrors of its shard, so the two that are asked most set the pace."""
+    for phase in fleet.plan.phases[1:]:
+        late = fleet.counted(phase, "owner_late_questions_total")
+        asked = max(1, fleet.counted(phase, "owner_questions_total"))
+        row = {"Phase": phase.name, "Late questions": f"{late / asked:.1%}"}
+        answers = fleet.counts(phase, "owner_mirror_questions_total")
+        for name, at in zip(
+            ("The busiest mirror", "The next"), np.argsort(answers)[::-1], strict=False
+        ):
+            row[f"{name}: questions/s"] = f"{answers[at] / (phase.end - phase.begin):.0f}"
+            row[f"{name}: bare round trip"] = ms(round_trips_us(fleet.hosts[at], phase))
+        yield row
 
 
 def parts_of_restores(fleet: Fleet) -> Iterator[Row]:
@@ -153,12 +170,12 @@ def the_last(fleet: Fleet) -> Iterator[Row]:
     groups |= {f"host {host['index']}": [host] for host in hosts[-LAST_LISTED:]}
     number = fleet.plan.phases.index(fleet.calm)
     for name, some in groups.items():
-        mirrors = sum("owner_mirrored_shards" in host["metrics"][number] for host in some)
+        mirroring = sum("owner_mirrored_shards" in host["metrics"][number] for host in some)
         yield {
             "Calm": name,
             "Restore, ms": ms(np.concatenate([waits[host["index"]] for host in some])),
             "Hashing, MB/s": spread([host["hashed_mb_per_second"] for host in some], (50,)),
-            "Mirrors": f"{mirrors / len(some):.0%}",
+            "Mirrors": f"{mirroring / len(some):.0%}",
         } | core_shares(some, fleet.calm)
 
 
@@ -171,7 +188,7 @@ def print_table(rows: list[Row]) -> None:
 def show(paths: list[Path]) -> int:
     """Returns the exit status."""
     fleet = Fleet(paths)
-    for table in (limits, service, parts_of_restores, milestones, cores, the_last):
+    for table in (limits, service, mirrors, parts_of_restores, milestones, cores, the_last):
         print_table(list(table(fleet)))
     errors = [each["error"] for host in fleet.hosts for each in host["replays"] if "error" in each]
     errors += ["a daemon ended by itself" for each in fleet.machines if each["daemon_ended"]]
