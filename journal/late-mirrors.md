@@ -23,7 +23,7 @@ waits for them for 2 ms and two round trips, and then asks the leader too, which
 
 The benchmark restores a whole prompt, whatever its `match` said. So it asks for each miss twice, where an engine asks once.
 
-In the records of 600 hosts, a fit over the hosts' counts agrees. Late questions explain 47.4 of that calm phase's 47.3%, and 3.8 of another's
+In the records of 600 hosts, a fit over the hosts' counts agrees. Late questions explain all of one calm phase's 47%, and 3.8 of another's
 4.7%. Reads that found no link to borrow explain 1.5% at most. In that phase of 47%, a bare UDP echo from the busiest mirror's machine took 10 ms at the
 median, where the fleet's took 1.9. That machine was idle for 5% of its time, and the thread that answers ran for 9% and waited for a core for 72%.
 A question costs that thread 14 µs. With a sound machine in its place, 16 to 19% of reads still needed a master.
@@ -33,7 +33,7 @@ A question costs that thread 14 µs. With a sound machine in its place, 16 to 19
 A reader kept a maximum of its mirrors' round trips, which faded by 1/256 with each answer. One slow mirror should not earn a long wait, so
 most rules took the *second* slowest mirror's. Each host went through all six rules in turns of 3 s, so all saw the same machines.
 
-Each cell has the reads by masters, and then the restores' p50, p90 and p99 in ms. Each load ran once, with 7,700 to 27,000 restores for a rule. No block was wrong.
+Each cell has the reads by masters, and then the restores' p50, p90 and p99 in ms. Each load ran once, with 6,400 to 23,000 restores for a rule. No block was wrong.
 
 | A mirror is late after 2 ms and | 580 restores a second | 1,160 | 2,040 |
 |---|---|---|---|
@@ -60,7 +60,7 @@ None of these is built.
 
 ## Wrong guesses
 
-- *Reads without a link to borrow are a large part,* since they turn to the pool, and so to the leader. They are 0.05 to 0.5 keys for each read, but come many
+- *Reads without a link to borrow are a large part,* since they turn to the pool, and so to the leader. They have up to 0.5 keys for each read, but come many
   at a time. To ask the mirrors first for them changed nothing: 0.29 reads in 100 against 0.28.
 - *Mirrors abstain on keys that are being evicted, or change their lineups too often.* Together that was under 0.1 in 100 reads, in every run.
 - *The wait is just too short for such a network, and a longer one is free.* The p50 does not move, which hides its cost.
