@@ -63,6 +63,36 @@ TEST_F(Drains, TheOnlySpareRoomIsUsedBeforeAnythingIsEvicted) {
   EXPECT_FALSE(*targets.order(*targets.choose(errand, 0), errand, Time{}).must_not_evict);
 }
 
+TEST_F(Drains, TheOnlySpareRoomIsAwaitedThroughAStallButNotForEver) {
+  const Incarnation leaver = add("leaver", kDraining, {});
+  const Incarnation full = add("full", kLive, {});
+  const Incarnation roomy = add("roomy", kLive, {.room = 1, .spare_bytes = uint64_t{kMiB}});
+  const ZoneSpread zones(roster);
+  RepairTargets targets(roster, zones, fleet, leases);
+  targets.list();
+  const protocol::Record record{.value = {.size = kMiB}, .holders = {leaver}};
+  const RepairTargets::Errand errand{record, leaver, Purpose::kDrain};
+  const auto stall_until = [&](Time now) {
+    leases.extend(full, now);
+    leases.expire(now, cleared);
+    targets.expire(now);
+  };
+  targets.order(*targets.choose(errand, 0), errand, Time{});
+  stall_until(Time{2s});
+  EXPECT_EQ(targets.choose(errand, 0)->owner, roomy);
+  EXPECT_TRUE(targets.is_busy(roomy));
+
+  leases.extend(roomy, Time{2s});
+  EXPECT_FALSE(targets.is_busy(roomy));
+  EXPECT_TRUE(*targets.order(*targets.choose(errand, 0), errand, Time{2s}).must_not_evict);
+  targets.on_changed(record.value.key, roomy);
+
+  stall_until(Time{4s});
+  EXPECT_EQ(targets.choose(errand, 0)->owner, roomy);
+  stall_until(Time{8s});
+  EXPECT_EQ(targets.choose(errand, 0)->owner, full);
+}
+
 TEST_F(Drains, AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo) {
   const Incarnation next = add("next", kDraining, {.pinned = 85, .saved = 97});
   const Incarnation first = add("first", kDraining, {.pinned = 0, .saved = 12});

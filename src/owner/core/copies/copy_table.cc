@@ -18,6 +18,7 @@ namespace {
 constexpr uint64_t kTableLayout = 1;
 
 constexpr size_t kLargestCell = 88;
+constexpr uint32_t kUnwritten = 0x6e6f6e65;  // Damage is unlikely to make it.
 
 // A process that is killed has made exactly the stores before some instruction, so only the
 // compiler could change their order.
@@ -52,6 +53,7 @@ struct CopyTable::Cell {
 
   Content content;
   uint32_t checksum;
+  uint32_t hint;  // Unchecked. In every release, a write of a row leaves zero here.
 };
 
 // The change that is being made, if `size` is not zero.
@@ -82,6 +84,8 @@ struct CopyTable::Line {
 uint64_t CopyTable::bytes_for(uint32_t slots) {
   static_assert(sizeof(Line) == 96 && sizeof(ObservedCommit) == 72, "see kTableLayout");
   static_assert(offsetof(Header, shape) == 120, "see kTableLayout");
+  static_assert(offsetof(Cell<Line::Place>, hint) == offsetof(Cell<ObservedCommit>, hint),
+                "or the journal would carry another cell's bytes into a row's hint");
   return sizeof(Header) + uint64_t{slots} * sizeof(Line);
 }
 
@@ -117,6 +121,16 @@ bool CopyTable::has_disk_kept_up() const {
 void CopyTable::set_disk_has_kept_up(bool has_kept_up) {
   if (keeps()) {
     header().has_disk_kept_up = has_kept_up ? 1 : 0;
+  }
+}
+
+bool CopyTable::is_unwritten(SlotId slot) const {
+  return keeps() && line(raw(slot)).cell.hint == kUnwritten;
+}
+
+void CopyTable::set_unwritten(SlotId slot, bool is_unwritten) {
+  if (keeps()) {
+    line(raw(slot)).cell.hint = is_unwritten ? kUnwritten : 0;
   }
 }
 
@@ -221,7 +235,9 @@ void CopyTable::set_row(SlotId slot, const std::optional<Row>& row) {
     age = {};
   }
   if (cell.content.is_taken != row.has_value() || (row && cell.content.row != *row)) {
+    const uint32_t hint = row && row->value == cell.content.row.value ? cell.hint : 0;
     write(cell, {row.value_or(Row{}), row.has_value()});
+    cell.hint = hint;
   }
 }
 

@@ -89,6 +89,9 @@ class CopyTable {
   // table.
   bool has_disk_kept_up() const;
   void set_disk_has_kept_up(bool has_kept_up);
+  // A hint that no run has begun to write the slot's value to a disk. It is false for a new value.
+  bool is_unwritten(SlotId slot) const;
+  void set_unwritten(SlotId slot, bool is_unwritten);
 
   protocol::FleetId fleet() const { return shape_.fleet; }  // Zero until an owner has said.
   void set_fleet(protocol::FleetId fleet);

@@ -65,8 +65,10 @@ void Evictor::ask_shard(Copy& victim, DiskTrouble disk) {
   const bool spares_others = policy.last_used(victim.slot) <= disk.missed_until &&
                              !(victim.is_inherited && disk.has_missed_none_inherited) &&
                              enforced(Safeguard::kSpareSoundCopies);
+  const bool was_skipped =
+      disk.has_missed_none_inherited && context_.table.is_unwritten(victim.slot);
   const bool hands_back =
-      disk.is_unread && victim.is_inherited && enforced(Safeguard::kHandBackCopies);
+      disk.is_unread && victim.is_inherited && !was_skipped && enforced(Safeguard::kHandBackCopies);
   if (hands_back) {
     handed_back_[value.id] = shard;
   }
