@@ -189,6 +189,9 @@ class Node:
         """What it has written since a test first started it."""
         return self._log.read_text(errors="replace")
 
+    def forget_log(self) -> None:
+        self._log.unlink()
+
     def is_running(self) -> bool:
         return not self._killed and _state_of(self.pid) != "Z" and self._has_its_number()
 

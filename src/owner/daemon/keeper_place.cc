@@ -11,19 +11,47 @@ namespace {
 
 namespace fs = std::filesystem;
 using protocol::KeeperPlace;
+using protocol::PoolId;
 
 bool is_same_socket(const KeeperPlace& one, const KeeperPlace& other) {
   return one.device == other.device && one.folder == other.folder &&
          fs::path(one.socket).filename() == fs::path(other.socket).filename();
 }
 
-// Before format 13 the root knows neither the place nor the boot, nor whether a disk or a keeper
-// has kept the pool. But only a keeper lets a run announce a restart. A keeper's socket at the
-// successor's path, even a dead one, counts as the former keeper's.
-bool may_be_at_unknown_place(const protocol::KeptPool& pool, const Successor& successor) {
-  std::error_code counts_as_absent;
-  return pool.id != protocol::PoolId{} && (pool.is_restarting || !successor.has_disk) &&
-         !fs::is_socket(successor.keeper, counts_as_absent);
+bool is_other_boot(uint64_t kernel, const Successor& successor) {
+  return kernel != 0 && successor.kernel != 0 && kernel != successor.kernel;
+}
+
+bool may_be_kept_at(const KeeperPlace& former, const Successor& successor) {
+  const KeeperPlace own = place_of_keeper(successor.keeper);
+  // A keeper makes its socket again if its folder is replaced.
+  const bool has_asked_it = is_same_socket(own, former) ||
+                            (successor.old_pool != PoolId{} && own.socket == former.socket);
+  if (former.socket.empty() || has_asked_it) {
+    return false;
+  }
+  const bool sees_its_folder = is_same_socket(place_of_keeper(former.socket), former);
+  return !sees_its_folder || keeper::is_present(former.socket);
+}
+
+// The id is not enough, since a disk passes it on to a new pool while the old one may be kept.
+bool has_pool_of(const protocol::Member& predecessor, const Successor& successor) {
+  const Incarnation last = successor.joined_as;
+  return successor.old_pool == predecessor.pool->last_id &&
+         (last == Incarnation{} || last >= predecessor.incarnation ||
+          std::ranges::count(predecessor.pool->awaited, last) > 0);
+}
+
+bool may_be_at_unknown_place(const protocol::Member& predecessor, const RunNote* note,
+                             const Successor& successor) {
+  // From format 13, a run that has any keeper reports its place together with the id.
+  const PoolId id =
+      *predecessor.identity.kernel != 0 ? predecessor.pool->id : predecessor.pool->last_id;
+  if (id == PoolId{} || successor.has_searched_host || has_pool_of(predecessor, successor)) {
+    return false;
+  }
+  return note == nullptr ||
+         (!is_other_boot(note->kernel, successor) && may_be_kept_at(note->keeper, successor));
 }
 
 }  // namespace
@@ -36,26 +64,24 @@ KeeperPlace place_of_keeper(const std::string& socket) {
   return {.is_known = true, .socket = path, .device = folder.st_dev, .folder = folder.st_ino};
 }
 
-bool may_be_kept_elsewhere(const protocol::Member& predecessor, const Successor& successor) {
+std::string word_of_loss(const Successor& successor, Incarnation predecessor) {
+  return successor.socket + ".gone-" + std::to_string(raw(predecessor));
+}
+
+bool may_be_kept_elsewhere(const protocol::Member& predecessor, const RunNote* note,
+                           const Successor& successor) {
   const protocol::KeptPool& pool = *predecessor.pool;
-  const uint64_t kernel = *predecessor.identity.kernel;
-  const bool is_other_boot = kernel != 0 && successor.kernel != 0 && kernel != successor.kernel;
-  if (*pool.is_all_on_disk || is_other_boot) {
+  // Release 0.2 tells only its disk. A restart closes that too.
+  const bool has_shut_down =
+      pool.is_shutting_down && successor.closed_disk_as == predecessor.incarnation;
+  std::error_code counts_as_absent;
+  if (*pool.is_all_on_disk || has_shut_down ||
+      is_other_boot(*predecessor.identity.kernel, successor) ||
+      fs::exists(word_of_loss(successor, predecessor.incarnation), counts_as_absent)) {
     return false;
   }
-  const KeeperPlace& former = *pool.keeper;
-  if (!former.is_known) {
-    return may_be_at_unknown_place(pool, successor);
-  }
-  const KeeperPlace own = place_of_keeper(successor.keeper);
-  // A keeper makes its socket again if its folder is replaced.
-  const bool has_asked_it =
-      is_same_socket(own, former) || (successor.has_old_pool && own.socket == former.socket);
-  if (former.socket.empty() || has_asked_it) {
-    return false;
-  }
-  const bool sees_its_folder = is_same_socket(place_of_keeper(former.socket), former);
-  return !sees_its_folder || keeper::is_present(former.socket);
+  return pool.keeper->is_known ? may_be_kept_at(*pool.keeper, successor)
+                               : may_be_at_unknown_place(predecessor, note, successor);
 }
 
 }  // namespace poolkv::owner

@@ -1,8 +1,8 @@
-// The root knows where each member's keeper listens. A run that comes without that keeper's pool
-// looks there, and takes the pool for gone only on proof. Otherwise the root admits the run only
-// once the pool has no last copies. See journal/finding-a-left-pool.md.
+// A run that comes without its predecessor's pool takes that for gone only on proof. Otherwise the
+// root admits the run only once the pool has no last copies. See journal/finding-a-left-pool.md.
 #pragma once
 
+#include "owner/disk/witness_files.h"
 #include "protocol/fleet.h"
 
 namespace poolkv::owner {
@@ -12,12 +12,20 @@ protocol::KeeperPlace place_of_keeper(const std::string& socket);
 // What a run that has yet to register knows of itself.
 struct Successor {
   uint64_t kernel = 0;
-  std::string keeper;         // The socket at which it has asked for a pool.
-  bool has_old_pool = false;  // That keeper gave it one with which some run had joined.
-  bool has_disk = false;
+  std::string socket;
+  std::string keeper;              // The socket at which it has asked for a pool.
+  protocol::PoolId old_pool{};     // If that keeper gave it one with which some run had joined.
+  Incarnation joined_as{};         // The last such run, unless all were of release 0.3 or earlier.
+  Incarnation closed_disk_as{};    // The run that has closed its disk, if any.
+  bool has_searched_host = false;  // It sees every keeper, and no other has a pool of its name.
 };
 
-// Whether a keeper that the successor has not asked may still hold the predecessor's pool.
-bool may_be_kept_elsewhere(const protocol::Member& predecessor, const Successor& successor);
+// The file by which an operator says that no keeper holds this run's pool.
+std::string word_of_loss(const Successor& successor, Incarnation predecessor);
+
+// Whether a keeper that the successor has not asked may still hold the predecessor's pool. The note
+// is the predecessor's, or null.
+bool may_be_kept_elsewhere(const protocol::Member& predecessor, const RunNote* note,
+                           const Successor& successor);
 
 }  // namespace poolkv::owner

@@ -106,7 +106,8 @@ Result<bool> keeps_pool_of(const std::string& keeper, const std::string& name) {
 KeptPool::KeptPool(keeper::Deposit deposit, const Options& options)
     : deposit_(std::move(deposit)),
       name_(options.daemon.name),
-      masters_(crc32c(encode(options.daemon.masters))) {}
+      masters_(crc32c(encode(options.daemon.masters))),
+      is_fresh_(options.fresh) {}
 
 Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_t kernel) {
   if (Result<> checked = pool::check_pool_size(options.pool_bytes); !checked) {
@@ -132,11 +133,11 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_
   }
   kept->last_words().owner = hash_of_name(kept->name_);
   kept->may_replace_left_pool_ = !options.fresh && kept->table_.fleet() == protocol::FleetId{};
-  if (!options.fresh) {
-    kept->successor_ = {.kernel = kernel,
-                        .keeper = kept->deposit_.path(),
-                        .has_old_pool = !kept->may_replace_left_pool_,
-                        .has_disk = !options.disk.empty()};
+  kept->successor_ = {.kernel = kernel, .socket = options.socket, .keeper = kept->deposit_.path()};
+  kept->old_pools_fleet_ = kept->table_.fleet();
+  if (kept->old_pools_fleet_ != protocol::FleetId{}) {
+    kept->successor_.old_pool = protocol::PoolId{kept->table_.id()};
+    kept->successor_.joined_as = kept->last_words().joined_as;
   }
   kept->had_keeper_ = kept->deposit_.has_keeper();
   if (!kept->deposit_.has_keeper()) {
@@ -361,8 +362,26 @@ Result<> KeptPool::check_for_left_pool(protocol::FleetId fleet) {
   return {};
 }
 
-bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor) const {
-  return successor_ && may_be_kept_elsewhere(predecessor, *successor_);
+bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor, const RunNote* note) {
+  if (is_fresh_ || !may_be_kept_elsewhere(predecessor, note, successor_)) {
+    return false;
+  }
+  // With a new pool, `check_for_left_pool` has searched.
+  successor_.has_searched_host =
+      sees_every_keeper() && (successor_.old_pool == protocol::PoolId{} ||
+                              find_left_pools(old_pools_fleet_, name_).empty());
+  return may_be_kept_elsewhere(predecessor, note, successor_);
+}
+
+void KeptPool::note_disk(const DiskLabel& label) {
+  if (label.is_closed_cleanly) {
+    successor_.closed_disk_as = std::max(successor_.closed_disk_as, label.writer);
+  }
+}
+
+void KeptPool::note_joined(Incarnation incarnation) {
+  last_words().joined_through = masters_;
+  last_words().joined_as = incarnation;
 }
 
 void KeptPool::give_up() {

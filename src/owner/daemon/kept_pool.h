@@ -39,9 +39,12 @@ class KeptPool {
   // Call it until the owner has joined, with the fleet that it has chosen, if any. It fails if this
   // pool is new, and would replace one that a keeper in sight of this run holds.
   Result<> check_for_left_pool(protocol::FleetId fleet);
-  // Whether a keeper out of its sight might hold one. Until it has joined, any thread may ask.
-  bool may_leave_pool_of(const protocol::Member& predecessor) const;
-  void note_joined() { last_words().joined_through = masters_; }
+  // Whether a keeper out of its sight might hold one. These three are for any thread with the
+  // core's lock.
+  bool may_leave_pool_of(const protocol::Member& predecessor, const RunNote* note);
+  void note_disk(const DiskLabel& label);
+  void note_joined(Incarnation incarnation);
+  const Successor& successor() const { return successor_; }
   // Whether --masters may have changed since a run last joined the fleet. If so, another fleet that
   // answers there need not have taken the place of the pool's.
   bool has_other_masters() const;
@@ -66,6 +69,7 @@ class KeptPool {
   keeper::Deposit deposit_;
   const std::string name_;
   const uint64_t masters_;  // A hash of --masters.
+  const bool is_fresh_;
   std::optional<TableFile> file_;
   CopyTable table_;  // Until the core has it.
   pool::KeptSegments segments_;
@@ -73,7 +77,8 @@ class KeptPool {
   std::optional<FormerWorkers> former_workers_;
   Time former_hits_end_;
   Time former_transfers_end_;
-  std::optional<Successor> successor_;  // Empty with --fresh.
+  Successor successor_;
+  protocol::FleetId old_pools_fleet_{};
   protocol::KeeperPlace place_{.is_known = true};
   bool had_keeper_ = false;
   bool may_replace_left_pool_ = false;

@@ -131,4 +131,17 @@ std::vector<LeftPool> find_left_pools(protocol::FleetId fleet, const std::string
   return found;
 }
 
+bool sees_every_keeper() {
+  constexpr ino_t kHostsPidNamespace = 0xefff'fffc;  // The kernel's PROC_PID_INIT_INO.
+  const auto is_closed_to_us = [](const fs::path& keeper) {
+    std::error_code error;
+    return fs::read_symlink(keeper / "fd/0", error).empty() &&
+           error != std::errc::no_such_file_or_directory;
+  };
+  struct stat own {};
+  const bool hides_no_user = std::ifstream("/proc/1/comm").good();
+  return stat("/proc/self/ns/pid", &own) == 0 && own.st_ino == kHostsPidNamespace &&
+         hides_no_user && std::ranges::none_of(processes_of("poolkv-keeper"), is_closed_to_us);
+}
+
 }  // namespace poolkv::owner

@@ -23,4 +23,7 @@ uint64_t hash_of_name(const std::string& name);
 // Those of `fleet` that have this name, or none.
 std::vector<LeftPool> find_left_pools(protocol::FleetId fleet, const std::string& name);
 
+// Whether that search misses no keeper of this host.
+bool sees_every_keeper();
+
 }  // namespace poolkv::owner

@@ -42,12 +42,15 @@ std::vector<fs::path> default_state_folders(const fs::path& of_socket) {
 std::vector<fs::path> choose_state_folders(const Options& options, const fs::path& socket) {
   std::error_code only_a_note;
   const fs::path note = socket.string() + ".state";
+  const fs::path noted = fs::read_symlink(note, only_a_note);
   if (const fs::path given = given_state_folder(options); !given.empty()) {
-    fs::remove(note, only_a_note);
-    fs::create_symlink(fs::absolute(given, only_a_note), note, only_a_note);
+    // Its age tells RunNotes how long this folder has been in use.
+    if (const fs::path target = fs::absolute(given, only_a_note); target != noted) {
+      fs::remove(note, only_a_note);
+      fs::create_symlink(target, note, only_a_note);
+    }
     return {given};
   }
-  const fs::path noted = fs::read_symlink(note, only_a_note);
   return noted.empty() ? default_state_folders(socket.parent_path()) : std::vector{noted};
 }
 

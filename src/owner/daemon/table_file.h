@@ -18,6 +18,7 @@ class TableFile {
     SlideProgress slide;
     std::atomic<uint64_t> joined_through;  // A hash of the --masters of the last run that joined.
     std::atomic<uint64_t> owner;           // See hash_of_name.
+    std::atomic<Incarnation> joined_as;    // Release 0.3 leaves it as it is.
   };
 
   static constexpr uint64_t kLastWordsBytes = 4 * kKiB;  // The table follows them.

@@ -1,12 +1,14 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
+import os
 import shutil
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from socket import create_connection
+from uuid import uuid4
 
 import pytest
 
@@ -199,19 +201,20 @@ def test_a_hidden_keeper_is_noticed_though_every_folder_is_new(
     check_waits(fleet, fleet.owners, "has the last copies of" if is_counted else "cannot see")
 
 
+def on_new_volume(owner: Node, spare: Path, first: str = "") -> list[str]:
+    """The socket's folder is covered by an empty one. Then the shell runs `first`."""
+    argv = list(owner.argv)
+    for place in [at + 1 for at, word in enumerate(argv) if word in ("--credentials", "--disk")]:
+        argv[place] = str(shutil.copytree(argv[place], spare / f"{owner.name}-{place}"))
+    script = f'mount -t tmpfs -o mode=700 none "$0" || exit; {first} exec "$@"'
+    return ["sh", "-c", script, str(Path(owner.socket).parent), *argv]
+
+
 def test_a_hidden_keeper_is_noticed_though_the_path_is_the_same(
     fleet: Cluster, container: list[str], tmp_path: Path
 ) -> None:
     """Each container has a new, empty volume for its socket."""
-
-    def on_new_volume(owner: Node) -> list[str]:
-        argv = list(owner.argv)
-        place = argv.index("--credentials") + 1
-        argv[place] = str(shutil.copytree(argv[place], tmp_path / owner.name))
-        script = 'mount -t tmpfs -o mode=700 none "$0" && exec "$@"'
-        return [*container, "sh", "-c", script, str(Path(owner.socket).parent), *argv]
-
-    restart_together(fleet, on_new_volume)
+    restart_together(fleet, lambda owner: [*container, *on_new_volume(owner, tmp_path)])
     check_waits(fleet, fleet.owners, "has the last copies of")
 
 
@@ -253,18 +256,146 @@ def test_a_hidden_keeper_of_the_last_release_is_noticed(
     check_waits(fleet, [owner], "cannot see")
 
 
-@known_bug(1040)
+@pytest.fixture(params=[BIN, RELEASED_BIN], ids=["newest", "0.3"])
+def upgrading(start_cluster: Start, request: pytest.FixtureRequest, tmp_path: Path) -> Cluster:
+    """Its masters are of 0.3. Its first owner has crashed, as either release."""
+    flags = ("--shards", 2, "--disk", "64MiB")
+    started = start_cluster(masters=1, owners=2, pool_mib=32, flags=flags, programs=RELEASED_BIN)
+    owner = started.owners[0]
+    wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
+    owner.stop_for_restart()
+    use_programs(owner, request.param)
+    owner.argv += ["--state-dir", str(tmp_path / "state")]
+    owner.restart()
+    with owner.connect() as store:
+        for key, value in PINS.items():
+            put_eventually(store, key, value, pin=True)
+    owner.crash()
+    owner.forget_log()
+    for each in started.owners:
+        use_programs(each, BIN)
+    return started
+
+
+@contextmanager
+def keeper_at(socket: str) -> Iterator[None]:
+    with running(BIN / "poolkv-keeper", "--socket", socket):
+        wait_until(Path(socket).is_socket, "the second keeper listens")
+        yield
+
+
+def end_container(owner: Node) -> None:
+    owner.crash()
+    wait_until(partial(has_left_its_ports, owner), "its container has ended too")
+
+
+def check_first_joins(fleet: Cluster, argv: list[str]) -> None:
+    owner = fleet.owners[0]
+    owner.restart(argv)
+    wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
+    owner.kill()
+
+
+def check_first_waits(fleet: Cluster, argv: list[str]) -> None:
+    """Twice, since the first attempt leaves files behind."""
+    owner = fleet.owners[0]
+    owner.restart(argv)
+    wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
+    assert "cannot see" in owner.log()
+    end_container(owner)
+    owner.forget_log()
+    owner.restart(argv)
+    check_waits(fleet, [owner], "cannot see")
+
+
 @pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
 def test_a_second_keeper_hides_no_first_during_an_upgrade(
     fleet: Cluster, container: list[str]
 ) -> None:
     owner = fleet.owners[0]
-    second = Path(f"{owner.socket}2.keeper")
-    with running(BIN / "poolkv-keeper", "--socket", second):
-        wait_until(second.is_socket, "the second keeper listens")
+    with keeper_at(f"{owner.socket}2.keeper"):
         owner.crash()
-        owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+        check_first_waits(fleet, [*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+
+
+def test_nor_does_a_disk(upgrading: Cluster, container: list[str]) -> None:
+    owner = upgrading.owners[0]
+    check_first_waits(upgrading, [*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+
+
+def test_nor_a_second_keeper_for_the_same_socket(upgrading: Cluster, container: list[str]) -> None:
+    owner = upgrading.owners[0]
+    with keeper_at(second := f"{owner.socket}.second"):
+        check_first_waits(upgrading, [*container, *owner.argv, "--keeper", second])
+
+
+def test_nor_a_second_keeper_on_a_new_volume(
+    upgrading: Cluster, container: list[str], tmp_path: Path
+) -> None:
+    owner = upgrading.owners[0]
+    argv = on_new_volume(owner, tmp_path, f"{BIN}/poolkv-keeper --socket {owner.socket}.keeper &")
+    owner.restart([*container, *argv])
+    check_waits(upgrading, [owner], "cannot see")
+
+
+def test_an_owner_joins_unattended_after_a_reboot(
+    upgrading: Cluster, container: list[str], tmp_path: Path
+) -> None:
+    """The socket's folder is new too, but the boot has another id, and began after the last run."""
+    owner = upgrading.owners[0]
+    upgrading.keepers[0].kill()
+    for file in (tmp_path / "state").iterdir():
+        os.utime(file, (0, 0))
+    (boot := tmp_path / "boot").write_text(f"{uuid4()}\n")
+    argv = on_new_volume(owner, tmp_path, f"mount --bind {boot} /proc/sys/kernel/random/boot_id;")
+    check_first_joins(upgrading, [*container, *argv])
+
+
+def test_an_owner_whose_keeper_has_crashed_too_joins_unattended(
+    upgrading: Cluster, container: list[str]
+) -> None:
+    upgrading.keepers[0].kill()
+    check_first_joins(upgrading, [*container, *upgrading.owners[0].argv])
+
+
+def say_that_its_pool_is_gone(owner: Node) -> None:
+    wait_until(lambda: "`touch " in owner.log(), "it says what to do")
+    Path(owner.log().split("`touch ")[1].split("`")[0]).touch()
+
+
+def test_an_operator_can_say_that_the_pool_is_gone(
+    upgrading: Cluster, container: list[str]
+) -> None:
+    """That gives up nothing of the disk."""
+    owner = upgrading.owners[0]
+    upgrading.keepers[0].kill()
+    argv = owner.argv_with("--socket", f"{owner.socket}2")
+    owner.restart([*container, *argv])
+    say_that_its_pool_is_gone(owner)
+    wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
+    assert contents(upgrading.owners[1], PINS) == PINS
+    owner.kill()
+
+
+@known_bug(1290)
+@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
+def test_a_keeper_that_0_3_had_at_an_unusual_path_is_noticed(
+    fleet: Cluster, container: list[str]
+) -> None:
+    owner = fleet.owners[0]
+    owner.crash()
+    fleet.keepers[0].kill()
+    with keeper_at(first := f"{owner.socket}.first"), keeper_at(second := f"{owner.socket}.second"):
+        use_programs(owner, RELEASED_BIN)
+        owner.restart([*owner.argv, "--keeper", first])
+        wait_until(owner.is_ready, "it is ready")
+        wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
+        owner.crash()
+        owner.forget_log()
+        use_programs(owner, BIN)
+        owner.restart([*container, *owner.argv, "--keeper", second])
         wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
+        owner.kill()
         with promise():
             assert "cannot see" in owner.log()
 
@@ -306,11 +437,9 @@ def test_an_owner_whose_keeper_has_died_joins_beside_others_pools(
     fleet.keepers[0].kill()
 
     owner.restart(elsewhere(fleet, owner))
-    if request.node.callspec.params["fleet"] == RELEASED_BIN:
-        # Nobody knows where a keeper of 0.3 was, so the operator does as the owner says.
-        wait_until(lambda: "start one for this run's socket" in owner.log(), "it says what to do")
-        socket = fleet.dir / "other" / f"{owner.name}.keeper"
-        fleet.keepers[0].restart(fleet.keepers[0].argv_with("--socket", socket))
+    is_on_host = os.readlink("/proc/self/ns/pid") == "pid:[4026531836]"
+    if request.node.callspec.params["fleet"] == RELEASED_BIN and not is_on_host:
+        say_that_its_pool_is_gone(owner)
 
     wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
     for each in (namesake, neighbour):
