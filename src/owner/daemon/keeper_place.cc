@@ -35,23 +35,36 @@ bool may_be_kept_at(const KeeperPlace& former, const Successor& successor) {
 }
 
 // The id is not enough, since a disk passes it on to a new pool while the old one may be kept.
-bool has_pool_of(const protocol::Member& predecessor, const Successor& successor) {
+bool has_pool_of(const protocol::Member& predecessor, bool is_noted, const Successor& successor) {
   const Incarnation last = successor.joined_as;
+  const bool was_its_run =
+      last >= predecessor.incarnation || std::ranges::count(predecessor.pool->awaited, last) > 0;
   return successor.old_pool == predecessor.pool->last_id &&
-         (last == Incarnation{} || last >= predecessor.incarnation ||
-          std::ranges::count(predecessor.pool->awaited, last) > 0);
+         (last == Incarnation{} ? !is_noted : was_its_run);
+}
+
+// Only a keeper lets a run announce a restart, or keep a pool without a disk. Even a dead one
+// leaves its socket.
+bool lacks_keeper_of(const protocol::KeptPool& pool, const Successor& successor) {
+  std::error_code counts_as_absent;
+  return pool.id != PoolId{} && (pool.is_restarting || !successor.has_disk) &&
+         !fs::is_socket(successor.keeper, counts_as_absent);
 }
 
 bool may_be_at_unknown_place(const protocol::Member& predecessor, const RunNote* note,
                              const Successor& successor) {
-  // From format 13, a run that has any keeper reports its place together with the id.
-  const PoolId id =
-      *predecessor.identity.kernel != 0 ? predecessor.pool->id : predecessor.pool->last_id;
-  if (id == PoolId{} || successor.has_searched_host || has_pool_of(predecessor, successor)) {
+  const protocol::KeptPool& pool = *predecessor.pool;
+  // From format 13, a run that has ever had a keeper reports its place together with the id.
+  const PoolId id = *predecessor.identity.kernel != 0 ? pool.id : pool.last_id;
+  const bool is_noted = note != nullptr && note->nonce == predecessor.identity.nonce;
+  if (id == PoolId{} || successor.has_searched_host ||
+      has_pool_of(predecessor, is_noted, successor)) {
     return false;
   }
-  return note == nullptr ||
-         (!is_other_boot(note->kernel, successor) && may_be_kept_at(note->keeper, successor));
+  if (note == nullptr || (!is_noted && lacks_keeper_of(pool, successor))) {
+    return true;
+  }
+  return !is_other_boot(note->kernel, successor) && may_be_kept_at(note->keeper, successor);
 }
 
 }  // namespace

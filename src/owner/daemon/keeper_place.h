@@ -13,10 +13,11 @@ protocol::KeeperPlace place_of_keeper(const std::string& socket);
 struct Successor {
   uint64_t kernel = 0;
   std::string socket;
-  std::string keeper;              // The socket at which it has asked for a pool.
-  protocol::PoolId old_pool{};     // If that keeper gave it one with which some run had joined.
-  Incarnation joined_as{};         // The last such run, unless all were of release 0.3 or earlier.
-  Incarnation closed_disk_as{};    // The run that has closed its disk, if any.
+  std::string keeper;            // The socket at which it has asked for a pool.
+  protocol::PoolId old_pool{};   // If that keeper gave it one with which some run had joined.
+  Incarnation joined_as{};       // The last such run, unless all were of release 0.3 or earlier.
+  Incarnation closed_disk_as{};  // The run that has closed its disk, if any.
+  bool has_disk = false;
   bool has_searched_host = false;  // It sees every keeper, and no other has a pool of its name.
 };
 
@@ -24,7 +25,7 @@ struct Successor {
 std::string word_of_loss(const Successor& successor, Incarnation predecessor);
 
 // Whether a keeper that the successor has not asked may still hold the predecessor's pool. The note
-// is the predecessor's, or null.
+// is the predecessor's own, or what is inferred of release 0.3's last run at this socket, or null.
 bool may_be_kept_elsewhere(const protocol::Member& predecessor, const RunNote* note,
                            const Successor& successor);
 

@@ -133,7 +133,10 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_
   }
   kept->last_words().owner = hash_of_name(kept->name_);
   kept->may_replace_left_pool_ = !options.fresh && kept->table_.fleet() == protocol::FleetId{};
-  kept->successor_ = {.kernel = kernel, .socket = options.socket, .keeper = kept->deposit_.path()};
+  kept->successor_ = {.kernel = kernel,
+                      .socket = options.socket,
+                      .keeper = kept->deposit_.path(),
+                      .has_disk = !options.disk.empty()};
   kept->old_pools_fleet_ = kept->table_.fleet();
   if (kept->old_pools_fleet_ != protocol::FleetId{}) {
     kept->successor_.old_pool = protocol::PoolId{kept->table_.id()};

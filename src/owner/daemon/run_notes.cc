@@ -35,11 +35,11 @@ RunNotes::RunNotes(const Options& options, uint64_t kernel)
 void RunNotes::take(const FoundNotes& found) {
   is_complete_ = true;
   earlier_ = found.runs;
-  if (const std::optional<RunNote> inferred = infer_note(found)) {
-    earlier_ = {*inferred};
-  }
   if (earlier_.size() > kMostEarlierRuns) {
     earlier_.erase(earlier_.begin() + 1, earlier_.end() - (kMostEarlierRuns - 1));
+  }
+  if (const std::optional<RunNote> inferred = infer_note(found)) {
+    earlier_.insert(earlier_.begin(), *inferred);
   }
 }
 

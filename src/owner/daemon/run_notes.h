@@ -17,7 +17,7 @@ class RunNotes {
   bool is_complete() const { return is_complete_; }  // It has taken what there is to find.
   void on_joined();                                  // No earlier run matters any more.
 
-  // Null if that run is not known to have had this socket.
+  // That run's note, or else one that is inferred for release 0.3's last run here, or null.
   const RunNote* find(uint64_t nonce) const;
   std::vector<RunNote> all() const;
 

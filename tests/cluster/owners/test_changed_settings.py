@@ -329,6 +329,23 @@ def test_nor_a_second_keeper_for_the_same_socket(upgrading: Cluster, container: 
         check_first_waits(upgrading, [*container, *owner.argv, "--keeper", second])
 
 
+@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
+def test_nor_what_0_3_has_left_at_an_earlier_socket(fleet: Cluster, container: list[str]) -> None:
+    owner = fleet.owners[0]
+    owner.crash()
+    fleet.keepers[0].kill()
+    with keeper_at(f"{owner.socket}2.keeper"):
+        owner.restart([*owner.argv_with("--socket", f"{owner.socket}2"), "--fresh"])
+        wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
+        wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
+        owner.stop_for_restart()
+        owner.forget_log()
+        owner.restart([*container, *owner.argv])
+        wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
+        owner.kill()
+    assert f"--keeper {owner.socket}2.keeper " in owner.log()
+
+
 def test_nor_a_second_keeper_on_a_new_volume(
     upgrading: Cluster, container: list[str], tmp_path: Path
 ) -> None:
@@ -377,15 +394,15 @@ def test_an_operator_can_say_that_the_pool_is_gone(
     owner.kill()
 
 
-@known_bug(1290)
 @pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
+@pytest.mark.parametrize("new", ["none", pytest.param("second", marks=known_bug(1290))])
 def test_a_keeper_that_0_3_had_at_an_unusual_path_is_noticed(
-    fleet: Cluster, container: list[str]
+    fleet: Cluster, container: list[str], new: str
 ) -> None:
     owner = fleet.owners[0]
     owner.crash()
     fleet.keepers[0].kill()
-    with keeper_at(first := f"{owner.socket}.first"), keeper_at(second := f"{owner.socket}.second"):
+    with keeper_at(first := f"{owner.socket}.first"), keeper_at(f"{owner.socket}.second"):
         use_programs(owner, RELEASED_BIN)
         owner.restart([*owner.argv, "--keeper", first])
         wait_until(owner.is_ready, "it is ready")
@@ -393,7 +410,7 @@ def test_a_keeper_that_0_3_had_at_an_unusual_path_is_noticed(
         owner.crash()
         owner.forget_log()
         use_programs(owner, BIN)
-        owner.restart([*container, *owner.argv, "--keeper", second])
+        owner.restart([*container, *owner.argv, "--keeper", f"{owner.socket}.{new}"])
         wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
         owner.kill()
         with promise():
