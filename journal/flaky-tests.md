@@ -84,16 +84,9 @@ The awaiting caller now closes a stream 32 blocks after its timeout. The check, 
 An awaited stream goes through its queue's thread for each block. Taking the blocks at hand in one turn would spare that, but only tiny blocks would gain much,
 and it would change the code that keeps [a lost block](bugs/164-a-lost-block.md) from being taken for the next. It is not built.
 
-## Two that are traced, and not yet cured
+## Two stalls of restarts
 
-Each failed once, with 36 tests on 12 cores. Injected stalls show both causes in older commits too, and neither loses a value.
-
-| Test | The cause |
-|---|---|
-| `test_a_restart_causes_no_bad_copy_and_no_repair` | Bug 1275. While its disk opens, an heir hands back victims that no disk ever had, and they are repaired. |
-| `test_a_rolling_restart_evicts_only_what_cannot_fit` | Bug 1276, by inference. If the only owner with room stalls, a drain evicts elsewhere. |
-
-[A patch](two-stalls-of-restarts.patch) cures both, and has their tests and stories. It changes the kept table and the choice of repairs' targets, and
-has not met `cores_test`, the sabotage tests or an upgrade from 0.3, so it is not merged.
+`test_a_restart_causes_no_bad_copy_and_no_repair` and `test_a_rolling_restart_evicts_only_what_cannot_fit` each failed once, with 36 tests on 12 cores.
+The system was at fault: see bugs [1275](bugs/1275-repairs-of-victims-that-no-disk-had.md) and [1276](bugs/1276-a-stall-makes-a-drain-evict.md).
 
 `test_masters_are_added_replaced_and_removed` failed in the same run, while its masters stood still for up to 0.5 s at a time.
