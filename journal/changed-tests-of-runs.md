@@ -7,7 +7,7 @@ model, harness and CI script after edbd7458. It ran none of them.
 
 | Test | What is no longer demanded | Meant, and documented? |
 |---|---|---|
-| `test_a_hidden_keeper_is_noticed_through_any_one_folder` | Any pool with a hidden keeper stopped its owner. Now only one with last copies holds it back. Its successors are stricter in that no folder need be shared. | [Yes](finding-a-left-pool.md#the-cause-and-the-roots-guard). But [two cases before `upgrade finish`](bugs/1040-a-hidden-keeper.md), which the trace caught, are open, and one has a test. |
+| `test_a_hidden_keeper_is_noticed_through_any_one_folder` | Any pool with a hidden keeper stopped its owner. Now only one with last copies holds it back. Its successors are stricter in that no folder need be shared. | [Yes](finding-a-left-pool.md#the-cause-and-the-roots-guard). But [two cases before `upgrade finish`](bugs/1040-a-hidden-keeper.md), which the trace caught, were open. They have since been closed. |
 | `test_a_hidden_keeper_of_the_last_release_is_noticed`, and `..._though_every_folder_is_new` from 0.3 | The first no longer expects to fail. But both look for a join just after the warning, which the owner logs before it would ask the root. One that warned and then joined could pass. | They now outwait a few heartbeats. |
 | `test_an_owner_whose_keeper_has_died_joins_beside_others_pools` from 0.3 | The owner joined by itself. Now the test starts a keeper for it, as its log asks. With 0.4's pools it is unchanged. | Yes, in the changelog. It is the price of 1040's fix. |
 | `RoundsTest.SoDoALargeFleetsWrites` | A crowded master with 24 commands a step may have 130 rounds, where it had 70. The old bound holds for 240. | [Yes](committing-runs.md#the-pace): rounds are 8 ms apart. |

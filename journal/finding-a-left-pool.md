@@ -55,9 +55,31 @@ The guard counts for one request at a time, and begins again after each fence, s
 | Let the owner in after some minutes. | That makes a slow operator a loss. |
 | Have the keeper hold a link to the masters. | It would end with the pool, but also with each master's restart. |
 
-**What it costs.** If a keeper dies with its owner, its folder is replaced in the same boot, and its pool had last copies, the host stays out until another holder returns, it reboots, or `poolkv remove --force` gives them up. Its log says so.
+**What it costs.** If a keeper dies with its owner, its folder is replaced in the same boot, and its pool had last copies, the host stays out until another holder returns, it reboots, or an operator says that the keeper has ended. Its log says how.
 A run with a kept pool costs the root one more `SetPool`.
 
-**Before format 13** the root's log has no place and no boot. The record still says that a pool was kept, so a successor doubts if no keeper's socket lies at its own path.
-With a disk it doubts only after an announced restart, since a disk alone gives the same record. A root of 0.3 would not count, so the owner does not ask one, and waits for a keeper or a newer leader.
-The search of `/proc` stays for those fleets, where it also sees past a second keeper. It can go with format 12.
+## Before format 13
+
+The root's log then has no place and no boot. The first rule for that guessed: a keeper's socket at the successor's own path counted as the former keeper's, and a crashed owner with a disk as one without a keeper. Both guesses lost pools.
+Now the rule is the same as in format 13, and only the proofs differ. Without one, the successor doubts. A root of 0.3 would not count, so it then waits for a newer leader.
+
+| Proof | Whom it serves |
+|---|---|
+| It has that very pool. The id is not enough, since a disk passes that on, so the table also names the last run that joined. | Every usual restart |
+| It is in the host's PID namespace, may read every keeper's files, and the search has found nothing. | The package, and the chart with `hostPID` |
+| The predecessor's **note** gives its boot and its keeper's place, and the table above says that the pool is gone. Each run puts one behind its witness record, where 0.3 does not look. | Containers with a `state_dir` |
+| The record of this socket has no note, so 0.3 wrote it. It is from before this boot, or the socket's folder was in use by then. | The first start of 0.4 in those |
+| The predecessor was shutting down, and has closed the disk. | Disks of 0.2, which has no record |
+| An operator has made `SOCKET.gone-N`, where N is the predecessor's incarnation. | Whoever has no other proof. It gives up nothing of the disk, as `remove --force` would. |
+
+| Option | Verdict |
+|---|---|
+| Bring the locks on folders back. | A missing lock proves nothing: the folder may be new, or 0.3 may have run last. |
+| The dead socket that a crash leaves, as proof of the same path. | A run that waits, and is killed, leaves one too. The second attempt would pass. |
+| The notes in a file of their own. | It cannot show that 0.3 has run since, after a rollback. Behind the record, a note carries the record's checksum, and costs no further write or sync. |
+| Refuse whenever the pool is missing. | After a power cut every owner with a disk would need an operator. |
+
+**A wrong guess.** The first draft took 0.3's record for proof by itself. That admitted an owner which had announced a restart and found no keeper at all, where the old rule had waited. It also overlooked a later run at another socket, whose note lies in the same folder.
+
+**What it costs.** A container without the host's processes and without a lasting `state_dir` has no proof once its keeper has died. It waits while its pool or disk has last copies. So does a new machine under an old name.
+The proof from 0.3's record compares times of files, and so trusts the wall clock. [Bug 1290](bugs/1290-what-0-3-did-not-note.md) is what it cannot tell. All of this section can go with format 12, and the search with it.

@@ -18,6 +18,7 @@
 
 **The fix** deletes the trace. The root knows where each keeper is, and [a pool counts as gone only on proof](../finding-a-left-pool.md).
 
-**What remains until `poolkv upgrade finish`.** The root then knows no place. A hidden keeper goes unnoticed if a second one listens at the new path, or if its owner has a disk and has crashed. In the second case only what the disk lacks is given up.
+**The third fix.** Until `poolkv upgrade finish` the root knows no place, and there the second fix still guessed. A hidden keeper went unnoticed if a second one listened at the new path, or if its owner had a disk and had crashed.
+Now [that too takes proof](../finding-a-left-pool.md#before-format-13). What 0.3 has left no word of is [bug 1290](1290-what-0-3-did-not-note.md).
 
-**Tests.** `test_a_hidden_keeper_is_noticed_though_every_folder_is_new`, and those that follow it. `test_a_second_keeper_hides_no_first_during_an_upgrade` shows the first case that remains.
+**Tests.** `test_a_hidden_keeper_is_noticed_though_every_folder_is_new`, and those that follow it. From `test_a_second_keeper_hides_no_first_during_an_upgrade` on, they are of the third fix.

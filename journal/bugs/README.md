@@ -17,9 +17,9 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
-- [Bug 1040: a container hides the keeper](1040-a-hidden-keeper.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
 - [Bug 1263: a value has one row while it changes drives](1263-one-row-while-a-value-moves.md)
+- [Bug 1290: release 0.3 did not note where its keeper was](1290-what-0-3-did-not-note.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -442,6 +442,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 997: an owner that is cut off counts on a farewell, though the masters run again](997-a-farewell-outlasts-the-masters-absence.md)
 - [Bug 1005: a disk whose last sync has failed is passed over for the whole drain timeout](1005-a-recovered-disk-is-passed-over-in-a-stop.md)
 - [Bug 1006: an old value was lost though its disk had it](1006-an-unclaimed-row-gives-a-crc.md)
+- [Bug 1040: a container hides the keeper](1040-a-hidden-keeper.md)
 - [Bug 1080: a reader forgot how long it had waited for a stopped holder](1080-a-forgotten-wait.md)
 - [Bug 1081: an owner paced its frames by round trips from a past fault](1081-round-trips-from-a-past-fault.md)
 - [Bug 1082: news of a repair waited for the mirrors, and a stop took a last copy along](1082-news-that-waited-for-mirrors.md)
