@@ -15,7 +15,7 @@ and the choice. [baseline](baseline.md) is where the measurements start.
 | Several cards | [cards for TCP](several-cards.md) |
 | Sealed links | [sealing](sealing.md), [renewing TLS keys](renewing-tls-keys.md), [encrypted figures](encrypted-figures.md), [encrypted restores](encrypted-restores.md), [faster saves](faster-saves.md), [the review](review-of-sealing.md) |
 | Mirrors | [the feed](mirrors.md), [their tables](mirror-tables.md), [asking them](asking-mirrors.md), [links for questions](question-links.md), [models and the simulator](checking-mirrors.md), [uses](mirror-uses.md), [measuring them](measuring-mirrors.md), [the review](review-of-mirrors.md), [the check](check-of-mirrors.md), [why saves were refused](measuring-runs.md#why-saves-were-refused) |
-| The main job | [where the time goes on 600 hosts](where-the-time-goes.md), [why reads ask a master there](late-mirrors.md), [where the cores go](cpu.md), [fewer wake-ups](wake-ups.md), [saves](saves.md), [runs of blocks](runs.md), [measuring runs at 600 hosts](measuring-runs.md), [cheaper frames](cheaper-frames.md), [runs on real owners](saving-runs.md), [the peers](peers.md), [benchmarks that do not flatter](honest-benchmarks.md), [against its aims](main-job.md), [all peers at the other loads](all-peers.md), [earlier figures](earlier-figures.md) |
+| The main job | [0.4 beside 0.3 and the first version](figures-of-0.4.md), [where the time goes on 600 hosts](where-the-time-goes.md), [why reads ask a master there](late-mirrors.md), [where the cores go](cpu.md), [fewer wake-ups](wake-ups.md), [saves](saves.md), [runs of blocks](runs.md), [measuring runs at 600 hosts](measuring-runs.md), [cheaper frames](cheaper-frames.md), [runs on real owners](saving-runs.md), [the peers](peers.md), [benchmarks that do not flatter](honest-benchmarks.md), [against its aims](main-job.md), [all peers at the other loads](all-peers.md), [earlier figures](earlier-figures.md) |
 | Running it | [securing links](securing-links.md), [binding links](binding-links.md), [health](health.md), [rolling restart](rolling-restart.md), [keeping the pool](keeping-the-pool.md), [heirs](heirs.md), [the disk tier](disk-tier.md), [namespaces](namespaces.md), [quotas](quotas.md), [formats that roll](rolling-formats.md), [a fresh machine](fresh-machine.md), [installing, and Kubernetes](installing.md), [renewing credentials](renewing-credentials.md), [owners that are cut off](cut-off-owners.md), [machines by kernel](machines-by-kernel.md), [settings and kept pools](settings-and-kept-pools.md), [finding a pool](finding-a-left-pool.md), [old programs](old-programs.md), [the second CRC](second-crc-migration.md) |
 | Figures of earlier commits | [the first comparison](first-comparison/README.md), [performance](performance.md), [scaling](scaling.md), [the engines](engine-figures.md), [what the fixes cost](cost-of-fixes.md) |
 

@@ -78,7 +78,7 @@ Only one of three runs of `host-killed-leader` ended: it took 89 s and waited 2.
 At least 99.93% of its reads asked no master, all were hits, and no `match` was short. 34 of its saves failed, and the longest time without a save was 0.57 s.
 The synthetic owners' puts took 141/355.
 
-**With the lookups too, saves got worse.** In [three rounds](../docs/results.md#the-masters) at `27873c63`, `control` made only 150,000, 155,000 and 127,000 of
+**With the lookups too, saves got worse.** In three rounds at `27873c63`, `control` made only 150,000, 155,000 and 127,000 of
 its 300,000 puts a second, with 175,000, 159,000 and 186,000 refusals (waited: 42, 4.1 and 203 s). Release 0.3's page has 300,000 and 72, and one run at
 `529e4807` had 297,000 and 6,557. The masters now use 8.6 cores, and then used 16 or 17. We guessed that the mirrors were short of cores, and that puts awaited them.
 That was wrong: [the leaders were shedding](measuring-runs.md#why-saves-were-refused).

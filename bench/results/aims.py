@@ -99,7 +99,7 @@ def aims_of_masters(runs: list[Masters]) -> list[Aim]:
         Aim("Masters: refusals a second", 0, [run.refused_per_second for run in runs]),
         Aim("Leases lost", 0, [run.leases_lost for run in runs]),
         Aim("Lookup p99, times bare", 2, [run.lookup_p99_ms / run.bare_p99_ms for run in runs]),
-        Aim("Cores", 10, [run.cores for run in runs]),
+        Aim("Cores", 8, [run.cores for run in runs]),
     ]
 
 

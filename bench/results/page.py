@@ -14,10 +14,9 @@ from bench.results.record import POOLKV, STORES, WIDE, Limits, Replay, Rounds
 MASTERS_COLUMNS: dict[str, tuple[str, Worst]] = {
     "Lookups a second": ("lookups_per_second", min),
     "Puts": ("puts_per_second", min),
-    "Refusals": ("refused_per_second", max),
     "Lookup p50": ("lookup_p50_ms", max),
     "p99": ("lookup_p99_ms", max),
-    "Cores": ("cores", max),
+    "Bare round trip p99": ("bare_p99_ms", max),
 }
 
 
@@ -111,10 +110,6 @@ def limit_rows(rounds: Rounds) -> Iterator[list[str]]:
     ):
         bare = [ms / ratio for ms, ratio in runs_and_ratios]
         yield row(what, [ms for ms, _ in runs_and_ratios], "Sealed copy", bare)
-    masters, idle = [r.masters for r in rounds], [r.limits.tls_round_trip_ms for r in rounds]
-    yield row("Lookup p50", [m.lookup_p50_ms for m in masters], "Polled TLS round trip", idle)
-    busy = [m.bare_p99_ms for m in masters]
-    yield row("Lookup p99", [m.lookup_p99_ms for m in masters], "Bare round trip beside it", busy)
 
 
 def page(rounds: Rounds) -> str:
@@ -133,6 +128,7 @@ def page(rounds: Rounds) -> str:
         masters=table(MASTERS_COLUMNS, [masters_cells(rounds)]),
         limits=table(["", "poolkv", "Limit", "", "Times"], limit_rows(rounds)),
         checked_copy=number(median(each.limits.checked_copy_gb_per_second for each in rounds)),
+        round_trip=number(median(each.limits.tls_round_trip_ms for each in rounds)),
         workloads_aims=table(["", *(f"`{name}`" for name in by_workload)], aim_rows(by_workload)),
         other_aims="\n".join(f"- {aim.what} {aim.verdict()}" for aim in others),
         aims_met=sum(aim.is_met() for aim in judged),

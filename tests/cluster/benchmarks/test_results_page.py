@@ -74,7 +74,8 @@ def test_the_worst_run_is_shown_and_misses_an_aim_by_itself(tmp_path: Path) -> N
     assert "sealed copy **≤3: 4**" in text
     assert "sealed rate ≥0.8: 0.9" in text
     assert "mean restore, 16.5 MiB | 3 | Sealed copy | 1.5 | 2 |" in text
-    assert "It meets 12 of [the 17 aims" in text
+    assert "Cores **≤8: 9**" in text
+    assert "It meets 11 of [the 17 aims" in text
     assert "No request failed or got a wrong answer." in text
 
 
