@@ -38,7 +38,7 @@ void Simulation::try_the_mirrors() {
       &Simulation::restore_without_masters, &Simulation::save_beside_a_lost_mirror,
       &Simulation::save_twice_behind_deaf_mirrors, &Simulation::overtake_a_mirrors_answer};
   await([this] {
-    const bool are_attached = std::ranges::all_of(workers_, &Worker::is_attached);
+    const bool are_attached = std::ranges::all_of(workers_, &Worker::reaches_its_owner);
     return are_attached ? mirror_audit_.what_is_amiss() : "a worker has no owner";
   });
   (this->*kScenes[world_.random.below(kScenes.size())])();

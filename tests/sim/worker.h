@@ -34,6 +34,8 @@ class Worker {
   const OwnerProcess& owner() const { return owner_; }
   bool is_idle() const { return !on_reply_ && views_ == 0; }
   bool is_attached() const { return pool_ != nullptr; }
+  // It is slow to notice a restart, and until then its calls reach nobody.
+  bool reaches_its_owner() const { return is_attached() && owner_.run() == owner_run_; }
   // Whether the last call had a definite answer.
   bool succeeded() const { return succeeded_; }
   // Of the reads that went to the owner, since the last call.
