@@ -462,6 +462,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1270: a get gives up while its only holder restarts](1270-a-get-gives-up-on-a-reboot.md)
 - [Bug 1275: an heir whose disk opened slowly had its victims repaired](1275-repairs-of-victims-that-no-disk-had.md)
 - [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)
+- [Bug 1330: a former holder's heir disowns a value that its unread disk has](1330-a-former-holder-disowns-an-unread-row.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)

@@ -318,5 +318,61 @@ TEST_F(PinsBesideABadDisk, KeepTheirDisksHoweverLongThoseStayAway) {
   expect_all_in_memory_and_on_the_old_disks();
 }
 
+// The first two owners crash in turn, and their pins are repaired onto disks that take no writes.
+class FormerHoldersWithKeptPools : public DurablePins {
+ protected:
+  static constexpr uint64_t kPins = 16;
+
+  FormerHoldersWithKeptPools() : DurablePins(4, /*has_keepers=*/true) {
+    rig_.end(2);
+    rig_.end(3);
+    rig_.pass(5s);
+    EXPECT_EQ(save_more(kPins, /*pin=*/true), kPins);
+    for (const size_t host : {2, 3}) {
+      rig_.lose_pool(host);
+      rig_.pass(2s);
+      rig_.drive(host).set_full(true);
+    }
+    for (const size_t host : {0, 1}) {
+      rig_.end(host);
+      rig_.pass(30s);
+    }
+  }
+
+  // The heirs claim their pools' copies, and become former holders before they have found a row.
+  void cut_power_while_the_heirs_disks_open() {
+    for (const size_t host : {0, 1}) {
+      rig_.drive(host).set_hanging(true);
+      rig_.restart(host, {});
+    }
+    rig_.pass(300ms);
+    rig_.lose_pool(2);
+    rig_.lose_pool(3);
+    rig_.pass(2s);
+    for (const size_t host : {0, 1}) {
+      rig_.drive(host).set_hanging(false);
+    }
+    rig_.pass(10s);
+  }
+};
+
+// Bug 1330.
+TEST_F(FormerHoldersWithKeptPools, DisownNothingThatTheirDisksMayHave) {
+  cut_power_while_the_heirs_disks_open();
+  expect_first(kPins);
+}
+
+TEST_F(FormerHoldersWithKeptPools, DisownWhatTheirDisksTurnOutToLack) {
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).clear(rig_.drive(host).row_of(key(kPins))->id);
+  }
+  cut_power_while_the_heirs_disks_open();
+  expect_first(kPins - 1);
+  const protocol::Read read{
+      .deadline = rig_.now() + 1s, .budget_bytes = kMiB, .keys = {key(kPins)}};
+  EXPECT_EQ(std::get<protocol::ReadDone>(rig_.call(0, read).value()).results.at(0).status,
+            protocol::ReadStatus::kMissing);
+}
+
 }  // namespace
 }  // namespace poolkv

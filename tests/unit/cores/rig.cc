@@ -376,6 +376,11 @@ void Rig::restart(size_t host) {
   restart(host, {});
 }
 
+void Rig::lose_pool(size_t host) {
+  std::ranges::fill(tables_.at(host), std::byte{});
+  restart(host, {});
+}
+
 void Rig::end(size_t host) {
   Node& old = *nodes_.at(host);
   old.has_ended = true;

@@ -76,6 +76,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void restart(size_t host);                          // As a new incarnation, with an empty pool.
   // With keepers only: as an heir, and the table as one would find it now.
   void restart(size_t host, const Remnants& remnants);
+  void lose_pool(size_t host);  // Restarts it, as after a boot.
   std::vector<owner::CopyTable::Entry> rows(size_t host) const;
   uint64_t pulls() const { return pulls_.size(); }
   uint64_t serves() const { return serves_; }  // The asks that were not declined.

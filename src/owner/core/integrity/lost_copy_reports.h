@@ -24,6 +24,9 @@ class LostCopyReports {
   void on_record(const protocol::Record& record);
   // A peer says that the key's record names this owner. The leader's answer goes to `on_record`.
   void ask_shard(const Digest& key);
+  // The disk may have a row of this value that is yet to be read, so no record proves it missing.
+  void await_row(WriteId value) { awaited_rows_.insert(value); }
+  void await_no_rows() { awaited_rows_.clear(); }
 
   bool is_under_way(WriteId value) const { return under_way_.contains(value); }
   bool is_any_under_way() const { return !under_way_.empty(); }
@@ -34,6 +37,7 @@ class LostCopyReports {
   Lookups& lookups_;
   ShardWrites& writes_;
   std::set<WriteId> under_way_;
+  std::set<WriteId> awaited_rows_;
   std::vector<WriteId> unreadable_;  // Since the last poll.
 };
 

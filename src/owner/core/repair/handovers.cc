@@ -65,7 +65,8 @@ bool Handovers::is_disk_about_to_open() const {
          context_.now < began_.value_or(context_.now) + kLongestWaitForDurability;
 }
 
-// Until the reclaim is over, the row may be on a disk that has not been read.
+// Until the reclaim is over, the row may be on a disk that has not been read. The heir has then
+// claimed a copy in its kept pool, and may get its place back before it has found the row.
 void Handovers::on_retained(GroupId shard, const protocol::Retained& retained) {
   const auto& [key, value] = retained;
   claims_.on_answer(shard, value);
@@ -77,6 +78,8 @@ void Handovers::on_retained(GroupId shard, const protocol::Retained& retained) {
   formers_.erase({shard, value});
   if (reclaimer_.is_over()) {
     links_.send_soon(shard, protocol::RowReport{key, value, context_.self, RowState::kMissing});
+  } else {
+    lost_copy_reports_.await_row(value);
   }
 }
 
@@ -114,6 +117,9 @@ void Handovers::claim(WriteId value, Former& former) {
 
 void Handovers::poll() {
   began_ = began_.value_or(context_.now);
+  if (reclaimer_.is_over()) {
+    lost_copy_reports_.await_no_rows();
+  }
   claims_.poll();
 }
 
