@@ -40,6 +40,21 @@ TEST(PageHeap, GivesThreadsExtentsThatNeverOverlapAndJoinsThemAgain) {
   EXPECT_EQ(heap.slabs(), 1);
 }
 
+TEST(PageHeap, KeepsNoSlabForItsSparesOnceATableHasGone) {
+  PageHeap heap;
+  std::vector<std::span<std::byte>> pages;
+  while (heap.slabs() < 3) {
+    pages.push_back(heap.allocate(4 * kKiB));
+  }
+  heap.release(pages[1]);
+  heap.release(pages[2]);
+  EXPECT_EQ(heap.allocate(4 * kKiB).data(), pages[2].data());  // It was not joined to the other.
+  EXPECT_EQ(heap.allocate(4 * kKiB).data(), pages[1].data());
+  std::swap(pages[1], pages.back());  // So two slabs have spares at first.
+  std::ranges::for_each(pages, std::bind_front(&PageHeap::release, &heap));
+  EXPECT_EQ(heap.slabs(), 1);
+}
+
 TEST(PageHeap, ReturnsEmptySlabsButTheLast) {
   PageHeap heap;
   std::vector<std::span<std::byte>> extents;

@@ -2,6 +2,8 @@
 
 #include <sanitizer/asan_interface.h>
 
+#include <utility>
+
 #include "base/pages.h"
 #include "base/prefetch.h"
 
@@ -11,6 +13,8 @@ namespace {
 constexpr std::align_val_t kSlabAlignment{kHugePageBytes};
 // A smaller rest would be of no use to another page, so the one before it may grow into it.
 constexpr size_t kSmallestRest = 4 * kCacheLineBytes;
+// With more, a table is being destroyed, and spares would keep its slabs from being returned.
+constexpr size_t kMostReleasesInARow = 64;
 
 }  // namespace
 
@@ -29,6 +33,14 @@ PageHeap::~PageHeap() {
 std::span<std::byte> PageHeap::allocate(size_t bytes) {
   bytes = (bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
   const std::lock_guard lock(mutex_);
+  releases_in_a_row_ = 0;
+  if (const size_t lines = bytes / kCacheLineBytes;
+      lines < kSpareSizes && !spares_[lines].empty()) {
+    const std::span spare(spares_[lines].back(), bytes);
+    spares_[lines].pop_back();
+    ASAN_UNPOISON_MEMORY_REGION(spare.data(), spare.size());
+    return spare;
+  }
   if (free_by_size_.empty() || free_by_size_.rbegin()->first < bytes) {
     add_slab(std::max(bytes, kSlabBytes));
   }
@@ -46,6 +58,27 @@ std::span<std::byte> PageHeap::allocate(size_t bytes) {
 void PageHeap::release(std::span<std::byte> extent) {
   ASAN_POISON_MEMORY_REGION(extent.data(), extent.size());
   const std::lock_guard lock(mutex_);
+  if (++releases_in_a_row_ == kMostReleasesInARow) {
+    release_spares();
+  }
+  if (const size_t lines = extent.size() / kCacheLineBytes;
+      releases_in_a_row_ < kMostReleasesInARow && lines < kSpareSizes &&
+      spares_[lines].size() < kSparesOfASize) {
+    spares_[lines].push_back(extent.data());
+  } else {
+    join_and_free(extent);
+  }
+}
+
+void PageHeap::release_spares() {
+  for (size_t lines = 0; lines < kSpareSizes; ++lines) {
+    for (std::byte* const first : std::exchange(spares_[lines], {})) {
+      join_and_free({first, lines * kCacheLineBytes});
+    }
+  }
+}
+
+void PageHeap::join_and_free(std::span<std::byte> extent) {
   std::byte* const end = extent.data() + extent.size();
   if (const auto after = free_by_address_.find(end); after != free_by_address_.end()) {
     extent = {extent.data(), extent.size() + after->second};

@@ -2,7 +2,9 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <mutex>
 #include <span>
 
@@ -15,6 +17,9 @@ namespace poolkv::master {
 //
 // `malloc` has an arena for each thread. What one thread restored and another replaces would then
 // be paid for twice, and only the main thread's arena gets huge pages.
+//
+// Pages grow and shrink all the time, among a few dozen sizes. So a few **spares** of each size are
+// kept as they were released, and given out again without a search of the trees.
 class PageHeap {
  public:
   static constexpr size_t kSlabBytes = 32 * kMiB;
@@ -30,6 +35,11 @@ class PageHeap {
   size_t slabs() const;
 
  private:
+  static constexpr size_t kSpareSizes = 128;  // In cache lines.
+  static constexpr size_t kSparesOfASize = 16;
+
+  void release_spares();
+  void join_and_free(std::span<std::byte> extent);
   void add_slab(size_t bytes);
   void add_free(std::span<std::byte> extent);
   void remove_free(std::span<std::byte> extent);
@@ -38,6 +48,8 @@ class PageHeap {
   absl::btree_map<std::byte*, size_t> slabs_;
   absl::btree_map<std::byte*, size_t> free_by_address_;
   absl::btree_set<std::pair<size_t, std::byte*>> free_by_size_;
+  std::array<absl::InlinedVector<std::byte*, kSparesOfASize>, kSpareSizes> spares_;
+  size_t releases_in_a_row_ = 0;
 };
 
 }  // namespace poolkv::master
