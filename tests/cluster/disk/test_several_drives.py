@@ -1,14 +1,12 @@
 """An owner's disk may be several drives, which fail, come and go one by one."""
 
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
 from disk_shim import DiskShim
 
 from harness import BIN, KIB, Cluster, Node, complaint, metric, payload, wait_until
-from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, put_on_disks, roll, shut_down
 from released import RELEASE_0_3, use_programs
 
@@ -156,18 +154,3 @@ def test_further_drives_wait_for_the_upgrades_end(start_cluster: Start, goes_bac
     boot(nodes)
     fleet.tool("wait")
     assert contents(owner, FEW) == FEW
-
-
-@known_bug(1263)
-@pytest.mark.parametrize("case", ["AMovedRowOutlasts", "ALateOneKeepsARow"])
-def test_a_value_that_changes_drives_keeps_a_good_row(case: str) -> None:
-    """The faults must strike within moments of the move, so these run on the cores' rig."""
-    argv = [
-        str(BIN.parent / "test-bin/cores_test"),
-        "--gtest_also_run_disabled_tests",
-        f"--gtest_filter=SeveralDrives.DISABLED_{case}*",
-    ]
-    run = subprocess.run(argv, capture_output=True, text=True, check=False, timeout=60)
-    with promise():
-        assert "last copies are lost" not in run.stdout
-    assert "[  PASSED  ] 1 test." in run.stdout, run.stdout

@@ -145,9 +145,14 @@ TEST_F(ScatteredPages, KeepTheTailsOfAnEarlierRunFromNewValues) {
   EXPECT_EQ(add(1)->row.id, DiskRowId{4});
 }
 
-TEST_F(ScatteredPages, KeepTheOlderRowOfAPinThatTheReleaseBeforeWasMoving) {
+TEST_F(ScatteredPages, KeepBothRowsOfAPinThatTheReleaseBeforeWasMoving) {
   disk_.restore({}, {pin(1, 7, 10), pin(0, 7, 20)});
+  ASSERT_EQ(disk_.spares().size(), 1);
+  EXPECT_EQ(disk_.pinned_pages(), 1);
+  disk_.switch_to(disk_.at(disk_.spares().begin()->second));
   EXPECT_EQ(disk_.find({Incarnation{1}, 7})->row.id, DiskRowId{0});
+  EXPECT_EQ(disk_.pages_in_use(), 2);
+  disk_.end(disk_.at(disk_.spares().begin()->second));
   EXPECT_EQ(disk_.pages_in_use(), 1);
   EXPECT_EQ(disk_.free_pages(), disk_.pages() - 1);
 }

@@ -85,6 +85,35 @@ class SeveralDrives : public testing::Test {
     rig_.pass(2 * protocol::kSilentAfter);
   }
 
+  // The first drive hangs until its values are on the others, which have yet to sync.
+  void move_last_copies() {
+    put_more(8);
+    lose_second_owner();
+    rig_.drive(0, 0).set_hanging(true);
+    ASSERT_TRUE(within(20s, [&] { return count_written(1) == last_; }));
+  }
+
+  // After that the power fails. The new rows have reached their drives, but their bytes have not.
+  void tear_moved_rows() {
+    rig_.end(0);
+    for (MemoryDrive& drive : rig_.drives(0) | std::views::drop(1)) {
+      for (const owner::DiskRow& row : rig_.drive(0, 0).rows()) {
+        drive.damage(row.value.id);
+      }
+    }
+  }
+
+  uint64_t count_rows() {
+    uint64_t count = 0;
+    for (const MemoryDrive& drive : rig_.drives(0)) {
+      for (uint64_t number = 1; number <= last_; ++number) {
+        count += std::ranges::count(drive.rows(), key(number),
+                                    [](const owner::DiskRow& row) { return row.value.key; });
+      }
+    }
+    return count;
+  }
+
   protocol::OwnerStatus status(size_t host = 0) {
     return rig_.master().status(rig_.now()).owners.at(host);
   }
@@ -267,8 +296,7 @@ TEST_F(SeveralDrives, OneThatIsWrittenAfterItsClosingSyncIsSyncedAgain) {
   EXPECT_EQ(count_written(), last_);
 }
 
-// These two show bug 1263. test_several_drives.py runs them, and expects the loss.
-TEST_F(SeveralDrives, DISABLED_AMovedRowOutlastsAPowerCutBeforeItsSync) {
+TEST_F(SeveralDrives, AMovedRowOutlastsAPowerCutBeforeItsSync) {
   put_more(8);
   lose_second_owner();
   rig_.drive(0, 0).set_hanging(true);
@@ -277,10 +305,10 @@ TEST_F(SeveralDrives, DISABLED_AMovedRowOutlastsAPowerCutBeforeItsSync) {
   std::ranges::for_each(rig_.drives(0), &MemoryDrive::cut_power);
   rig_.restart(0);
   rig_.pass(10s);
-  EXPECT_EQ(count_readable(), last_) << "last copies are lost";
+  EXPECT_EQ(count_readable(), last_);
 }
 
-TEST_F(SeveralDrives, DISABLED_ALateOneKeepsARowThatAFailedOneHasToo) {
+TEST_F(SeveralDrives, ALateOneKeepsARowThatAFailedOneHasToo) {
   put_more(8);
   lose_second_owner();
   MemoryDrive failed = rig_.drive(0, 0);  // It takes no clears from here on.
@@ -295,7 +323,74 @@ TEST_F(SeveralDrives, DISABLED_ALateOneKeepsARowThatAFailedOneHasToo) {
   rig_.drive(0, 1).set_hanging(false);
   rig_.drive(0, 2).set_hanging(false);
   rig_.pass(10s);
-  EXPECT_EQ(count_readable(), last_) << "last copies are lost";
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, AnOldRowStandsInForANewOneThatIsTorn) {
+  move_last_copies();
+  ASSERT_GT(count_rows(), last_);
+  tear_moved_rows();
+  rig_.drive(0, 0).set_hanging(false);
+  rig_.restart(0);
+  ASSERT_TRUE(finishes());
+  rig_.pass(2s);
+  EXPECT_EQ(count_readable(), last_);
+  EXPECT_EQ(count_rows(), last_);
+}
+
+TEST_F(SeveralDrives, SoItDoesIfItsDriveOpensAfterTheTearWasSeen) {
+  move_last_copies();
+  tear_moved_rows();
+  rig_.restart(0);
+  rig_.pass(4s);
+  EXPECT_LT(count_readable(), last_);
+  rig_.drive(0, 0).set_hanging(false);
+  rig_.pass(2s);
+  EXPECT_EQ(count_readable(), last_);
+  EXPECT_EQ(count_rows(), last_);
+}
+
+TEST_F(SeveralDrives, ATornRowWithoutASoundSpareIsGivenUp) {
+  move_last_copies();
+  tear_moved_rows();
+  const WriteId torn_twice = rig_.drive(0, 0).rows().back().value.id;
+  rig_.drive(0, 0).damage(torn_twice);
+  rig_.drive(0, 0).set_hanging(false);
+  rig_.restart(0);
+  EXPECT_TRUE(within(30s, [&] { return count_rows() == last_ - 1; }));
+  EXPECT_EQ(count_readable(), last_ - 1);
+}
+
+TEST_F(SeveralDrives, OneThatHasOnlySparesStaysInDoubt) {
+  move_last_copies();
+  rig_.end(0);
+  for (MemoryDrive& drive : rig_.drives(0)) {
+    drive.set_hanging(false);
+    drive.label().master_runs = {protocol::MasterRun{1}};  // They have restarted since.
+  }
+  rig_.restart(0);
+  ASSERT_FALSE(finishes(0, 3s));
+  boot_on({rig_.drive(0, 0)});
+  rig_.pass(3s);
+  EXPECT_EQ(count_readable(), 0);
+  rig_.give({.action = protocol::Action::kReclaimDisks});
+  rig_.pass(3s);
+  EXPECT_EQ(count_readable(), count_rows());
+  EXPECT_GT(count_rows(), 0);
+}
+
+// Or masters that came back on backups could be given it again.
+TEST_F(SeveralDrives, AValueThatEndsWhileItMovesLeavesNoRow) {
+  put_more(8);
+  rig_.drive(0, 0).set_hanging(true);
+  rig_.drive(0, 1).set_full(true);  // So some spares are their values' only rows.
+  rig_.drive(0, 2).set_holding_writes(true);
+  ASSERT_TRUE(within(20s, [&] { return disk().drives->at(0).saved_bytes == 0; }));
+  ASSERT_FALSE(rig_.drive(0, 0).rows().empty());
+  for (uint64_t number = 1; number <= last_; ++number) {
+    ASSERT_TRUE(rig_.call(1, protocol::Erase{{}, rig_.now() + 5s, {key(number)}}));
+  }
+  EXPECT_EQ(count_rows(), 0);
 }
 
 TEST_F(SeveralDrives, ALostOneKeepsTheRowsThatNobodyElseHas) {

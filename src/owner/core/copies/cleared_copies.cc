@@ -68,6 +68,11 @@ void Copies::end_cleared_on_disk(size_t most_rows) {
          copy.stage == DiskStage::kPrepared || copy.stage == DiskStage::kFormer) &&
         is_cleared(copy)) {
       disk_.end(copy);
+    } else if (copy.stage == DiskStage::kSpare) {
+      // A cleared copy in memory may stay saved for a while, and would keep it.
+      if (const Copy* twin = peek(copy.row.value.id); twin != nullptr && is_cleared(*twin)) {
+        disk_.end(copy);
+      }
     }
   }
 }

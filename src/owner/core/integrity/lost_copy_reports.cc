@@ -17,9 +17,15 @@ void LostCopyReports::disown(const protocol::Value& value) {
 }
 
 void LostCopyReports::on_bad_read(DiskCopy& copy, DiskResult result) {
+  const WriteId value = copy.row.value.id;
   if (result == DiskResult::kFailed && enforced(Safeguard::kEndOnlyMismatches)) {
-    unreadable_.push_back(copy.row.value.id);
-  } else if (copy.stage != DiskStage::kEnded) {
+    unreadable_.push_back(value);
+  } else if (copy.stage == DiskStage::kSpare || copy.stage == DiskStage::kEnded) {
+    copies_.disk().end(copy);
+  } else if (copies_.disk().may_have_spare(copy) && !copies_.is_saved_in_memory(value)) {
+    copy.is_unreadable = true;
+    unreadable_.push_back(value);
+  } else {
     context_.host.on_bad_copy(copy.row.value, BadCopy::kDamagedOnDisk);
     give_up(copy);
   }

@@ -16,6 +16,7 @@ class LostCopyReports {
   // The record has named this owner, whose copy is gone.
   void disown(const protocol::Value& value);
   // Only a mismatch proves that the bytes are gone. After an error the copy stays, to be mended.
+  // So it does if a spare row may have the bytes.
   void on_bad_read(DiskCopy& copy, DiskResult result);
   std::vector<WriteId> take_unreadable() { return std::exchange(unreadable_, {}); }
   // Ends the copy on the disk, and disowns the value unless it is in memory too.

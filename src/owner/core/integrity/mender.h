@@ -12,7 +12,8 @@ namespace poolkv::owner {
 // the error may pass. So its row is given up only when the bytes are in memory, if need be from
 // another holder. The record never changes.
 //
-// A drive that is lost is emptied in the same way, copy by copy, onto the owner's other drives.
+// A drive that is lost is emptied in the same way, copy by copy, onto the owner's other drives. Its
+// rows may be good, so each stays as a spare until the new one is durable.
 class Mender {
  public:
   Mender(const Context& context, Copies& copies, DiskTier& disk, Fetcher& fetcher,
