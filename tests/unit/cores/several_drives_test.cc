@@ -93,8 +93,8 @@ class SeveralDrives : public testing::Test {
     ASSERT_TRUE(within(20s, [&] { return count_written(1) == last_; }));
   }
 
-  // After that the power fails. The new rows have reached their drives, but their bytes have not.
-  void tear_moved_rows() {
+  // After that the owner ends, and the new rows turn out to lack their bytes.
+  void damage_moved_rows() {
     rig_.end(0);
     for (MemoryDrive& drive : rig_.drives(0) | std::views::drop(1)) {
       for (const owner::DiskRow& row : rig_.drive(0, 0).rows()) {
@@ -326,10 +326,10 @@ TEST_F(SeveralDrives, ALateOneKeepsARowThatAFailedOneHasToo) {
   EXPECT_EQ(count_readable(), last_);
 }
 
-TEST_F(SeveralDrives, AnOldRowStandsInForANewOneThatIsTorn) {
+TEST_F(SeveralDrives, AnOldRowStandsInForANewOneThatIsBad) {
   move_last_copies();
   ASSERT_GT(count_rows(), last_);
-  tear_moved_rows();
+  damage_moved_rows();
   rig_.drive(0, 0).set_hanging(false);
   rig_.restart(0);
   ASSERT_TRUE(finishes());
@@ -338,23 +338,24 @@ TEST_F(SeveralDrives, AnOldRowStandsInForANewOneThatIsTorn) {
   EXPECT_EQ(count_rows(), last_);
 }
 
-TEST_F(SeveralDrives, SoItDoesIfItsDriveOpensAfterTheTearWasSeen) {
+TEST_F(SeveralDrives, NoTornRowIsClaimedInPlaceOfOneOnAMissingDrive) {
   move_last_copies();
-  tear_moved_rows();
-  rig_.restart(0);
-  rig_.pass(4s);
+  std::ranges::for_each(rig_.drives(0), &MemoryDrive::tear);
+  MemoryDrive missing = rig_.drive(0, 0);
+  missing.set_hanging(false);
+  boot_on({rig_.drive(0, 1), rig_.drive(0, 2)});
+  EXPECT_FALSE(finishes());
   EXPECT_LT(count_readable(), last_);
-  rig_.drive(0, 0).set_hanging(false);
-  rig_.pass(2s);
+  boot_on({missing, rig_.drive(0, 0), rig_.drive(0, 1)});
+  ASSERT_TRUE(finishes());
   EXPECT_EQ(count_readable(), last_);
-  EXPECT_EQ(count_rows(), last_);
 }
 
-TEST_F(SeveralDrives, ATornRowWithoutASoundSpareIsGivenUp) {
+TEST_F(SeveralDrives, ABadRowWithoutASoundSpareIsGivenUp) {
   move_last_copies();
-  tear_moved_rows();
-  const WriteId torn_twice = rig_.drive(0, 0).rows().back().value.id;
-  rig_.drive(0, 0).damage(torn_twice);
+  damage_moved_rows();
+  const WriteId bad_twice = rig_.drive(0, 0).rows().back().value.id;
+  rig_.drive(0, 0).damage(bad_twice);
   rig_.drive(0, 0).set_hanging(false);
   rig_.restart(0);
   EXPECT_TRUE(within(30s, [&] { return count_rows() == last_ - 1; }));

@@ -22,7 +22,7 @@ void LostCopyReports::on_bad_read(DiskCopy& copy, DiskResult result) {
     unreadable_.push_back(value);
   } else if (copy.stage == DiskStage::kSpare || copy.stage == DiskStage::kEnded) {
     copies_.disk().end(copy);
-  } else if (copies_.disk().may_have_spare(copy) && !copies_.is_saved_in_memory(value)) {
+  } else if (copies_.disk().has_spare(value) && !copies_.is_saved_in_memory(value)) {
     copy.is_unreadable = true;
     unreadable_.push_back(value);
   } else {
