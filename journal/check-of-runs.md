@@ -42,9 +42,10 @@ No seed was repeated. Most scenarios ran once or twice, so a rare fault could we
 
 - **[Bug 1240](bugs/1240-advice-for-a-missing-drive.md), fixed.** With a drive gone on each of three owners, the status advised `poolkv remove --force` for all three, and left out the drain.
   That ends every value that lies on two of them, unless repair is quicker. In the one try it was quicker for every pin, so the loss is argued and not shown.
-- **Bug 1241, open and without a test: a closed drive that has missed a run asks for `poolkv reclaim-disks`.** All owners and masters were stopped in good order. The owners ran once without a drive each, and then with it again.
+- **Bug 1241, which was in the words: a closed drive that has missed a run asks for `poolkv reclaim-disks`.** All owners and masters were stopped in good order. The owners ran once without a drive each, and then with it again.
   They logged that it "was not closed", and waited for the order, which brought every value back. The guarantees ask for that only of disks that were not closed.
-  By our reading, `KeptDisk::was_closed_by_last_run` vouches only for a drive that the very last run has closed. If that is the safe choice, the manual and the log are wrong.
+  By our reading, `KeptDisk::was_closed_by_last_run` vouches only for a drive that the very last run has closed. That is the safe choice, and what G30 promises: a run that did without a drive has cleared no row on it.
+  The other drives' labels might vouch for it, but `disk.pml` has one drive and cannot show that. So the manual and the log were corrected, and `OneThatMissedARunWaitsForTheOrder` holds the rule.
 - **One call outlasted its timeout** by 1.08 s, two seconds after its worker's start. Its client and its owner were both 0.3's, whose first queued call is known to be that slow on few cores. That this was the cause is inferred.
 - **The violation of *resumes* was the new scenario's error.** It expected a fleet to heal by itself after drives with last copies had been emptied. The manual says that they stay awaited.
   Its operator now drains such an owner and removes it by force, and still no pin may be lost. **Nobody else has checked that change.**

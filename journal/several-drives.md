@@ -43,7 +43,8 @@ the only one to reach the mark, and to take it out would have made the other sev
 A record does not name a drive, so the masters could only move *all* the owner's values, as they do for a single disk.
 The owner knows which they are, and already had a way to replace a row that does not read: fetch the bytes from another
 holder, and only then give the row up. It now does that for each row of a lost drive. The masters get one bit, which keeps
-`poolkv remove` and `poolkv wait` from counting on that owner meanwhile.
+`poolkv remove` and `poolkv wait` from counting on that owner meanwhile. At first the old row ended as the new one began, which was
+[bug 1263](bugs/1263-one-row-while-a-value-moves.md). It now stays as a spare.
 
 Those values pass through the pool, and count as used. So they push others out of memory, and it is the disk's oldest
 values that pay for the lost room.
@@ -59,9 +60,6 @@ of their own.
 
 ## What is left open
 
-- If two drives have rows of one value, the one with the newer label wins. That row may be torn, if the power failed within a
-  second of its move off a lost drive. The copy is then repaired from another holder, if there is one.
-  [Bug 1263](bugs/1263-one-row-while-a-value-moves.md) has two more such cases.
 - At a start, the drives that are open wait for one that hangs for as long again as they took, and two seconds. It is used
   if it opens later.
 - A drive that returns unclosed after most masters have restarted asks for `poolkv reclaim-disks`, until no record needs it.

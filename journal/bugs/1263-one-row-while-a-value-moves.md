@@ -1,24 +1,44 @@
-# Bug 1263: a value has one row while it changes drives
+# Bug 1263: a value had one row while it changed drives
 
-**Found by** reading the code for [several drives](../several-drives.md). It is open.
+**Found by** reading the code for [several drives](../several-drives.md). The independent check then showed the first two cases on real processes.
 
-**How it shows.** Each case ends one copy, and so costs a value only if that was its last.
+**How it showed.** Each case ended one copy, and so cost a value only if that was its last.
 
-- A drive stalls for five seconds or more, and counts as lost. Its rows are cleared, and their values are written to the other drives. It
-  recovers, and the power fails before those have synced. That takes old values, where a power cut should take only the last second's.
-- A drive has failed, so the rows that left it were never cleared. At the next start it opens in time, and the drive with the new rows does
-  not. Those are then cleared unread, though the old ones may not read.
-- If both open in time, the newer label wins. Its row may be torn, if the power failed within a second of the move.
+1. A drive stalls, and counts as lost. Its rows are cleared, and their values are written to the other drives. It
+   recovers, and the power fails before those have synced. That took old values, where a power cut should take only the last second's.
+2. A drive has failed, so the rows that left it were never cleared. At the next start it opens in time, and the drive with the new rows does
+   not. Those were then cleared unread, though the old ones may not read.
+3. If both opened in time, the newer label won. Its row could be torn, if the power failed within a second of the move.
+4. If the old drive was missing, the heir claimed the torn row and later disowned the value, so it no longer awaited that drive. This one was found during the fix.
 
-**Cause.** The table of copies has one row for a value. So the old row must end before the new one begins, and an heir that finds two must
-choose before it has read either.
+**Cause.** The table of copies had one row for a value. So the old row had to end before the new one began, and an heir that found two had to
+choose before it had read either.
 
-**Options.** None was built.
+**Options.**
 
 | Option | Verdict |
 |---|---|
-| Put the old row's clear off until the new one is durable | It closes the first case only by making the third likelier. The old row also holds room that the charge counts as free. |
-| Let the newer label win, even if its drive is late | It trades the second case for the third, and replaces the row of a copy that is in use. |
-| Keep both rows until one is proven and durable | It removes the cause. The spare row must be charged, and cleared by every end of its value before the next label is durable. |
+| Move nothing between drives, and do as an owner with one drive does | The masters would move *all* the owner's values, and with R owners none. Nor does it remove the cause: a repair can put a value on a second drive while the first is away, and an heir then finds two rows all the same. |
+| Put the old row's clear off until the new one is durable | It closes the first case only by making the third likelier. |
+| Let the newer label win, even if its drive is late | It trades the second case for the third. |
+| **Keep both rows until one is proven and durable** | Built. It closes the first three. |
+| For the fourth: disown no bad row while a drive is missing | Built and taken out. In 4 of 300 seeds of the simulator's `--drives`, owners never became ready. By our reading a torn last copy kept its shard from being whole, and so its owner awaited the drive for good. |
+| For the fourth: read every row before its claim while a drive is missing | It would take as long as to read the disk. |
+| For the fourth: sync the bytes of each moved value before its row is written | It costs a sync for each, on the writers' threads. |
+| **For the fourth: hold the new row back until the next routine sync** | Built. It costs no sync, and the old row covers the wait. |
 
-**Test.** `test_a_value_that_changes_drives_keeps_a_good_row` runs the first two cases on the cores' rig, and is expected to fail.
+**The fix.** A value's further rows are *spares*. They have slots and pages like any copy, but only one index finds them, so the rest of the owner still sees one row.
+
+- A row that leaves a lost drive becomes a spare, and so does each second row that an heir finds. That replaces the rule for the two rows that release 0.3 could leave.
+- `SpareRows` ends a spare once this run has written or read the other row, and that is durable. If the other is bad, it reads the spare, and only then lets them change places.
+- A row that has a spare is not given up for a mismatch, unless its value is in memory. It counts as unreadable meanwhile.
+- No spare outlasts its value's copy on the disk and its saved copy in memory. So every end of a value clears it at once, and no old value can come back by it.
+- A spare that an heir has found keeps its drive in doubt, as a found row does. Otherwise that drive's next label would vouch for it.
+- Spares keep no stop from counting on the other drives. A failed drive stays listed until its spares have ended, and the others are then labelled once more.
+  The first version closed them with the old list, and tried the failed drive's sync without a pause. `AStopThatBeginsAmidAMoveKeepsEveryLastCopy` found both.
+
+**Cost.** A moved value has two rows for about a second. An heir that finds a failed drive's old rows reads their twins once.
+
+**Tests.** In `several_drives_test.cc`: `AMovedRowOutlastsAPowerCutBeforeItsSync`, `ALateOneKeepsARowThatAFailedOneHasToo`, `AnOldRowStandsInForANewOneThatIsBad` and
+`NoTornRowIsClaimedInPlaceOfOneOnAMissingDrive` are the four cases, and the three after them hold the rules of spares. `file_drive_test.cc` has the row that is held back.
+The simulator's faults are too short to move a value off a drive: in 100 seeds none moved, though heirs changed to a spare ten times.

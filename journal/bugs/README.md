@@ -18,7 +18,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
-- [Bug 1263: a value has one row while it changes drives](1263-one-row-while-a-value-moves.md)
 - [Bug 1290: release 0.3 did not note where its keeper was](1290-what-0-3-did-not-note.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
@@ -459,6 +458,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1240: the advice for a missing drive destroys sound copies](1240-advice-for-a-missing-drive.md)
 - [Bug 1260: rows move after the closing sync](1260-rows-move-after-the-closing-sync.md)
 - [Bug 1262: an heir's record forgets its keeper's place](1262-an-heir-forgets-its-keepers-place.md)
+- [Bug 1263: a value had one row while it changed drives](1263-one-row-while-a-value-moves.md)
 - [Bug 1270: a get gives up while its only holder restarts](1270-a-get-gives-up-on-a-reboot.md)
 - [Bug 1275: an heir whose disk opened slowly had its victims repaired](1275-repairs-of-victims-that-no-disk-had.md)
 - [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)

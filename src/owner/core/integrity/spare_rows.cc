@@ -46,11 +46,14 @@ bool SpareRows::try_settle(DiskCopy& spare) {
   if (is_bad(*copy)) {
     return !may_replace(spare, *copy) || try_check(spare);
   }
-  if (tier_.has_synced(copy->row.value.id)) {
-    disk_.end(spare);
-    return true;
+  if (!copy->is_proven) {
+    return try_check(*copy);
   }
-  return copy->is_proven || try_check(*copy);
+  if (!copy->is_found() && tier_.is_working(*copy) &&
+      tier_.drive(copy->drive).unsynced().is_durable(copy->slot)) {
+    disk_.end(spare);
+  }
+  return true;
 }
 
 bool SpareRows::try_check(DiskCopy& row) {
