@@ -9,7 +9,7 @@
 2. A drive has failed, so the rows that left it were never cleared. At the next start it opens in time, and the drive with the new rows does
    not. Those were then cleared unread, though the old ones may not read.
 3. If both opened in time, the newer label won. Its row could be torn, if the power failed within a second of the move.
-4. If the old drive was missing, the heir claimed the torn row and later disowned the value, so it no longer awaited that drive. This one was found during the fix.
+4. If either drive was late or missing, the heir claimed a torn or stale row on the other, found it bad, and disowned the value. The independent check showed that this outlasted the first fix.
 
 **Cause.** The table of copies had one row for a value. So the old row had to end before the new one began, and an heir that found two had to
 choose before it had read either.
@@ -23,9 +23,8 @@ choose before it had read either.
 | Let the newer label win, even if its drive is late | It trades the second case for the third. |
 | **Keep both rows until one is proven and durable** | Built. It closes the first three. |
 | For the fourth: disown no bad row while a drive is missing | Built and taken out. In 4 of 300 seeds of the simulator's `--drives`, owners never became ready. By our reading a torn last copy kept its shard from being whole, and so its owner awaited the drive for good. |
-| For the fourth: read every row before its claim while a drive is missing | It would take as long as to read the disk. |
-| For the fourth: sync the bytes of each moved value before its row is written | It costs a sync for each, on the writers' threads. |
-| **For the fourth: hold the new row back until the next routine sync** | Built. It costs no sync, and the old row covers the wait. |
+| For the fourth: hold the new row back until a sync has made its bytes durable | Built and taken out. No new row is torn then, but an old one on a failed drive may still be bad. |
+| **For the fourth: while a drive is lacking, read each row of an unclosed drive before its claim** | Built. A bad row is never claimed, so its record goes on awaiting the other drive. |
 
 **The fix.** A value's further rows are *spares*. They have slots and pages like any copy, but only one index finds them, so the rest of the owner still sees one row.
 
@@ -38,7 +37,8 @@ choose before it had read either.
   The first version closed them with the old list, and tried the failed drive's sync without a pause. `AStopThatBeginsAmidAMoveKeepsEveryLastCopy` found both.
 
 **Cost.** A moved value has two rows for about a second. An heir that finds a failed drive's old rows reads their twins once.
+One that has crashed *and* lacks a drive reclaims no faster than it reads, with wanted keys first. That was not timed on a large disk.
 
 **Tests.** In `several_drives_test.cc`: `AMovedRowOutlastsAPowerCutBeforeItsSync`, `ALateOneKeepsARowThatAFailedOneHasToo`, `AnOldRowStandsInForANewOneThatIsBad` and
-`NoTornRowIsClaimedInPlaceOfOneOnAMissingDrive` are the four cases, and the three after them hold the rules of spares. `file_drive_test.cc` has the row that is held back.
+`NoBadRowIsClaimedInPlaceOfOneOnAMissingDrive` are the four cases, and those after them hold the rules of spares.
 The simulator's faults are too short to move a value off a drive: in 100 seeds none moved, though heirs changed to a spare ten times.

@@ -39,17 +39,6 @@ void MemoryDrive::cut_power() {
   }
 }
 
-void MemoryDrive::tear() {
-  std::erase_if(rows_, [&](const DiskRow& row) {
-    const bool is_unsynced = std::ranges::count(unsynced_, row.id) > 0;
-    if (is_unsynced) {
-      damage(row.value.id);
-    }
-    return is_unsynced && row.follows_sync;
-  });
-  unsynced_.clear();
-}
-
 const DiskRow* MemoryDrive::row_of(const Digest& key) const {
   const auto found =
       std::ranges::find(rows_, key, [](const DiskRow& row) { return row.value.key; });

@@ -16,7 +16,6 @@ class MemoryDrive : public owner::Drive {
   // Its owner has ended, and with it all that was under way.
   void detach();
   void cut_power();  // It forgets the rows that were written since its last sync.
-  void tear();       // Another power cut. Those rows stay if they can, but not their bytes.
 
   void set_hanging(bool hangs) { hangs_ = hangs; }
   void set_holding_writes(bool holds) { holds_writes_ = holds; }

@@ -356,15 +356,34 @@ TEST_F(SeveralDrives, AnOldRowStandsInForANewOneThatIsBad) {
   EXPECT_EQ(count_rows(), last_);
 }
 
-TEST_F(SeveralDrives, NoTornRowIsClaimedInPlaceOfOneOnAMissingDrive) {
+TEST_F(SeveralDrives, NoBadRowIsClaimedInPlaceOfOneOnAMissingDrive) {
   move_last_copies();
-  std::ranges::for_each(rig_.drives(0), &MemoryDrive::tear);
+  damage_moved_rows();
   MemoryDrive missing = rig_.drive(0, 0);
   missing.set_hanging(false);
   boot_on({rig_.drive(0, 1), rig_.drive(0, 2)});
   EXPECT_FALSE(finishes());
   EXPECT_LT(count_readable(), last_);
   boot_on({missing, rig_.drive(0, 0), rig_.drive(0, 1)});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(SeveralDrives, NorIsAStaleOneWhileTheSoundDrivesAreLate) {
+  move_last_copies();
+  MemoryDrive failed = rig_.drive(0, 0);
+  failed.set_hanging(false);
+  for (const owner::DiskRow& row : failed.rows()) {
+    failed.damage(row.value.id);
+  }
+  ASSERT_TRUE(goes(0, 30s));
+  rig_.drive(0, 1).set_hanging(true);
+  rig_.drive(0, 2).set_hanging(true);
+  boot_on({failed, rig_.drive(0, 1), rig_.drive(0, 2)});
+  rig_.pass(4s);
+  EXPECT_EQ(count_readable() + count_readable(), 0);
+  rig_.drive(0, 1).set_hanging(false);
+  rig_.drive(0, 2).set_hanging(false);
   ASSERT_TRUE(finishes());
   EXPECT_EQ(count_readable(), last_);
 }

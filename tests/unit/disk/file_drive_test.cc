@@ -91,27 +91,6 @@ TEST_F(ValuesOnDisk, GetNoRowIfTheirBytesChangedInThePool) {
   EXPECT_THAT(rows_found(), testing::IsEmpty());
 }
 
-TEST_F(ValuesOnDisk, GetARowThatFollowsASyncOnlyThenAndOnlyIfItStillStands) {
-  const Extent from{0, 100};
-  const auto write_held = [&](uint32_t place) {
-    DiskRow row = row_of(place, from, {{place, 1}});
-    row.follows_sync = true;
-    EXPECT_EQ(write(row, from), DiskResult::kDone);
-  };
-  open_and_sync();
-  write_held(0);
-  EXPECT_THAT(open_and_sync().rows, testing::IsEmpty());
-
-  write_held(0);
-  write_held(1);
-  drive_->clear(DiskRowId{0});
-  EXPECT_EQ(sync(), DiskResult::kDone);
-  const std::vector<DiskRow> rows = open_and_sync().rows;
-  ASSERT_EQ(rows.size(), 1);
-  EXPECT_EQ(rows[0].id, DiskRowId{1});
-  EXPECT_EQ(read(rows[0]), DiskResult::kDone);
-}
-
 TEST_F(ValuesOnDisk, DoNotMatchOnceDamagedOrCutOff) {
   open_and_sync();
   write_page(0, 0);
