@@ -47,6 +47,40 @@ against 0.3's plain links, sealed ones have 0.74 on the agents and 0.71 on the c
 **The conversations have not lost hits.** [An earlier series](saving-runs.md#all-together) seemed to show 2% fewer. Their median is now 1.03 of 0.3's when both encrypt, and 1.01 on plain links, where one commit's runs stray by up to 3%.
 The encrypted 1.17 to 1.20 are also what edbd7458 had in that series.
 
+## The first version
+
+[The baseline](baseline.md), d9e41ea, took turns with 5f150f8e on a third VM. That commit adds only fixes of restarts to c12947f2's programs. The baseline's replayer has no store that copies, so both restore **views** here (`--store poolkv`),
+and `--encrypt-data` chooses the links. Its replayer [is also older](honest-benchmarks.md). No answer was wrong. The VM's cores waited 16 to 32 s for their host in each turn of the first two rounds, and 1 s in the third.
+
+| | | Restore p99, ms | Save p50 | Hits, of an ideal LRU's | GB a core-second |
+|---|---|---|---|---|---|
+| `chat`, plain | First | 9.5, 8.1, 7.4 | 3.5, 3.8, 3.5 | 0.981, 0.973, 0.974 | 0.636, 0.602, 0.638 |
+| | 0.4 | 7.6, 7.1, 6.2 | 5.1, 5.2, 4.6 | 0.992, 0.992, 0.993 | 0.843, 0.833, 0.899 |
+| `chat`, encrypted | First | 31.9, 29.2, 23.8 | 8.0, 8.0, 6.3 | 0.960, 0.960, 0.964 | 0.251, 0.251, 0.262 |
+| | 0.4 | 8.6, 16.4, 8.0 | 6.0, 6.0, 5.9 | 0.990, 0.992, 0.992 | 0.697, 0.678, 0.697 |
+| Agents, encrypted | First | 7,634, 7,399, 8,103 | 1,934, 1,866, 1,959 | 0.000 in all | 0.000 in all |
+| | 0.4 | 32.2, 32.1, 33.0 | 20.3, 19.6, 21.2 | 0.922, 0.912, 0.909 | 0.336, 0.335, 0.327 |
+| Conversations, encrypted | First | 9,966, 7,399, 20.8 | 5,184, 320, 28.8 | 0.007, 0.261, 0.878 | 0.000, 0.006, 0.030 |
+| | 0.4 | 9.7, 8.6, 7.7 | 11.4, 11.0, 10.7 | 1.171, 1.156, 1.170 | 0.081, 0.081, 0.083 |
+
+Encrypted, the first version cannot carry either trace at this load: it refused 99% of the agents' saves, and kept up with the conversations in one run. On `chat` 0.4 has 0.29 of its p99, and moves 2.8 times the bytes for a core.
+**On plain links the first version still saves faster,** in 3.5 ms against 5.1.
+
+**With views, the agents' trace misses the aim for hits:** 0.91 against 0.97, with twice the p99 that restores into buffers have. It did so in the quiet round too. The results show only buffers, which the engines use.
+A view of a remote block needs a cached copy in the reader's pool, which is the likely cause. That was not shown, and 0.3's views were not run beside it.
+
+## The other peers
+
+Only `chat` was run, in those same turns of 5f150f8e. poolkv encrypts and restores into buffers, and the peers are plain. The host stole 4 to 5 s from the runs with a star, and under 0.7 from the others.
+
+| | Restore p99, ms | Save p50 | Hits | GB a core-second | Refused saves, % |
+|---|---|---|---|---|---|
+| poolkv | 10.8\*, 9.0, 8.6 | 7.5\*, 6.8, 6.4 | 0.996\*, 0.996, 0.998 | 0.590\*, 0.631, 0.637 | 0 |
+| Valkey | 20.5, 25.8, 24.2 | 3.0, 2.8, 3.1 | 0.993, 0.982, 0.988 | 0.449, 0.464, 0.413 | 0 |
+| Mooncake | 397\*, 63.6, 73.1 | 13.0\*, 10.3, 11.2 | 0.879\*, 0.953, 0.953 | 0.229\*, 0.299, 0.270 | 1.7\*, 1.9, 1.8 |
+
+Mooncake failed 85 requests in its first run. Both peers restore more slowly than memcached did on the first VM, so it remains the one to beat.
+
 ## The masters at 600 hosts
 
 `bench/main_job.py control` asks for 300,000 puts a second for 8 seconds, beside all lookups. No lease was lost.
