@@ -194,3 +194,8 @@ Whether runs save fewer puts in an overload, or the hypervisors took more, one r
 - **Once, new prompts stalled most hosts.** In the first 4 s of that phase, 19,500 restores on 358 hosts took over a second, in the
   transfer or queued behind it. We suspect a starved holder or relay of a hot block. That was not traced either.
 - **The machines.** Their links and their stolen time set the p99 here, so these runs cannot show a restore under 1 ms.
+
+## Three runs of 0.4
+
+**The question.** Each figure above is from one run of an unfinished build. Do 600 owners of the finished one give right answers through the
+same faults, three times, and does the share of reads by masters follow the busiest mirrors' machines there too?
