@@ -12,7 +12,7 @@ about 117 MB/s, and a bare round trip takes 2 ms at the median and 50 at the p99
 
 **The answer is yes.** No block of 70 million was wrong, and no daemon ended by itself. No fault doubled the other hosts'
 p99 over its phase: the most was 1.8 times calm's. A typical restore takes twice its limit. What gives first is one shard, which
-holds half of all values.
+holds half of all values. [Three later runs](#three-runs-of-04) are of 0.4 as it stands, and in one of them a fault's p99 was 2.8 times calm's.
 
 ## The fleet
 
@@ -182,20 +182,86 @@ change at every power of two up to 64. That suits a prompt of two blocks, and so
 The knee is higher than in the first fleet also before runs, so that gain is the machines', and the missing `match`'s.
 Whether runs save fewer puts in an overload, or the hypervisors took more, one run cannot say.
 
+## Three runs of 0.4
+
+**The question.** Each figure above is from one run of an unfinished build. Do 600 owners of the finished one give right answers through the
+same faults, three times, and does the share of reads by masters follow the busiest mirrors' machines there too?
+
+**No block of 29 million was wrong, and no daemon ended by itself.** In calm a typical restore takes 1.5 to 2.7 times its limit, and the p99 3 to 7
+times. On sound hosts the p99 is within twice its limit. Reads by masters were 5 to 21% in calm, and were highest where a busiest mirror's own median round trip was.
+
+This is `5f150f8e`, with seeds 1, 2 and 3 in turn on one fleet of 200 VMs with three owners each, and five masters as before. Nothing on a restore's path has changed
+since the second fleet, so **what differs from it is the machines**. TCP gave an owner 45 to 48 MB/s, and a tenth of them under 19 to 25. The fastest core hashed
+1.8 to 2.4 times as fast as the slowest. Five hosts in six or more were sound. The command was
+`python3 -m bench.fleet ROLE INDEX --plan=faults --pool=96MiB --shrink=16 --replay-flags=--lookups=always`.
+
+| Phase | Run | Restore | On sound hosts | Limit | Bare round trip | Save | Byte hits | Reads by masters | Puts refused |
+|---|---|---|---|---|---|---|---|---|---|
+| Fill | 1 | 35, 211 | 33, 119 | 7, 37 | 2.9, 41 | 59, 330 | 75% | 31.5% | 0 |
+| | 2 | 22, 164 | 20, 86 | 8, 38 | 2.6, 40 | 50, 288 | 82% | 16.9% | 0 |
+| | 3 | 19, 117 | 18, 78 | 7, 35 | 2.6, 27 | 44, 233 | 76% | 11.0% | 0 |
+| **Calm** | 1 | **29, 218** | 27, 96 | 11, 52 | 2.8, 48 | 50, 310 | 81% | 20.6% | 0 |
+| | 2 | **20, 166** | 19, 91 | 13, 53 | 2.7, 36 | 51, 869 | 85% | 4.8% | 0.01% |
+| | 3 | **19, 358** | 18, 98 | 10, 50 | 2.6, 90 | 35, 434 | 82% | 9.8% | 0 |
+| A master is killed | 1 | 27, 238 | 25, 140 | 10, 60 | 2.8, 42 | 73, 1,180 | 80% | 12.4% | 0 |
+| | 2 | 21, 122 | 20, 90 | 12, 60 | 2.7, 30 | 63, 408 | 84% | 6.2% | 0 |
+| | 3 | 22, 402 | 20, 147 | 10, 57 | 2.8, 92 | 47, 1,050 | 81% | 14.4% | 0 |
+| It returns | 1 | 25, 151 | 24, 96 | 10, 64 | 2.8, 32 | 58, 1,030 | 79% | 11.8% | 0.05% |
+| | 2 | 20, 136 | 19, 76 | 12, 63 | 2.7, 36 | 44, 255 | 83% | 8.6% | 0.05% |
+| | 3 | 18, 271 | 17, 85 | 10, 61 | 2.8, 78 | 47, 776 | 80% | 4.7% | 0.05% |
+| A zone of 60 is killed | 1 | 15, 125 | 14, 75 | 9, 64 | 2.5, 34 | 41, 178 | 77% | 6.2% | 0 |
+| | 2 | 16, 143 | 15, 73 | 11, 65 | 2.6, 42 | 42, 179 | 81% | 6.3% | 0 |
+| | 3 | 16, 992 | 14, 99 | 9, 61 | 2.8, 144 | 46, 951 | 77% | 3.3% | 0.25% |
+| It returns, empty | 1 | 15, 213 | 14, 69 | 9, 65 | 2.6, 57 | 40, 256 | 78% | 6.3% | 0.01% |
+| | 2 | 15, 171 | 14, 64 | 11, 65 | 2.5, 46 | 38, 205 | 82% | 7.5% | 0 |
+| | 3 | 18, 344 | 16, 87 | 10, 62 | 2.9, 88 | 49, 610 | 78% | 6.0% | 0.16% |
+
+An ideal LRU hits 81, 84 and 81%. The 0.05% in "It returns" are requests that the zone had under way when it was killed, and so are 103 restores that failed then.
+Every other failed restore or refused put after the fill was on a host that was not sound, and on six at most. **The worst phase was run 3's loss of a zone**, with 2.8 times its
+calm p99 and 0.25% refused, against aims of 1.25 and 0.1%. The hypervisors took more then, and on sound hosts the p99 was calm's. A master's loss made the p99 on sound hosts
+1.0 to 1.5 times calm's. The returned hosts' own p99 was 2.2 to 2.9 s, with their backlog.
+
+| Calm, mean ms, in the three runs | In all | Waiting to start | `match` | Between worker and owner | Lookup | Connecting | Transfer |
+|---|---|---|---|---|---|---|---|
+| A typical restore, of 0.7 MiB | 29; 20; 19 | 0.2 | 12; 8; 7 | 0.3 | 10; 7; 7 | 0.1 | 11; 9; 8 |
+| The slowest 1% | 385; 422; 794 | 11; 55; 127 | 76; 82; 130 | 24; 24; 42 | 131; 124; 242 | 47; 40; 112 | 159; 157; 262 |
+
+| Seconds until, in the three runs | Half | 90% | The last |
+|---|---|---|---|
+| The masters are ready | 0.9; 0.8; 0.7 | | 1.0; 1.0; 0.9 |
+| The owners are ready | 3.1; 4.9; 4.0 | 4.3; 5.0; 4.4 | 6.3; 5.1; 5.1 |
+| A pool is 90% full | 30; 31; 30 | 33; 32; 32 | 71; 115, and two never; 66, and one never |
+| A master that was killed is ready again | | | 2.4; 4.8; 2.9 |
+| A host's last bad request after a master's loss | 0 | 3.4; 0; 0 | 15; 13; 22 |
+| The same after a zone's | 0 | 0 | 32; 28; 35 |
+| A zone's copies are repaired, to within 3 s | | | 25; 28; 40 |
+| The returned owners are ready | 1.5; 1.4; 9.8 | 1.5; 1.5; 9.9 | 1.6; 1.6; 10, when the repair ended |
+
+| Share of the cores, calm, over the three runs | Daemon | Workers | Sending | Disk | Stolen | Meters | Idle |
+|---|---|---|---|---|---|---|---|
+| The faster half of the hosts | 10 to 11% | 1% | 20% | 0 | 1% | 1% | 65 to 66% |
+| All hosts | 11 to 12% | 1% | 21% | 0 | 4 to 5% | 2% | 59 to 61% |
+| The slowest tenth | 16 to 17% | 2% | 19 to 20% | 0 | **22 to 28%** | 2% | 32 to 38% |
+| Masters | 16% | | 21 to 25% | 4% | 14, 6 and 2% | | 45 to 54% |
+
+**The hosts mostly wait**: two fifths of a typical restore is its `match`, and the rest is the bytes. **The last are last because their machines are slower.** Of calm's slowest 1%
+of restores, 86 to 95% were on the 57 to 102 hosts that were not sound. Each run's three slowest hosts lost 48 to 64% of their time, and none was a mirror.
+
+| Calm | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Late questions; reads by masters | 15%; 21% | 5%; 5% | 9%; 10% |
+| The bare round trips of the mirrors with over 6,000 questions a second | 3.7, 33 and **11, 49** | 6.2, 33; only one had so many | 5.9, 44 and 3.5, 46 |
+
 ## What stands in the way
 
 - **A common prompt fills one shard.** Any rule that goes by a run's first block leaves the rest of that run, in every
   conversation, in its prompt's shard. With a prompt of 70 blocks and answers of 5, that is all of them under both rules. And
   `chain_keys` is released, and must give the same keys for good. So one shard has to carry half of a fleet's puts and questions.
-- **Far more than 1% of reads needed a master:** 5 to 47% in calm. A miss needs both mirrors, which are late after a few
-  milliseconds, and this network's p99 is ten times that.
-- **Up to 8.5% of puts were refused in calm**, in two runs of nine, against an aim of 0.1%. That was not traced. In the trial's
-  phase at twice the load, a master lost 60% of its cores to the hypervisor for 15 s, and kept its ten shards.
-- **Once, new prompts stalled most hosts.** In the first 4 s of that phase, 19,500 restores on 358 hosts took over a second, in the
-  transfer or queued behind it. We suspect a starved holder or relay of a hot block. That was not traced either.
+- **Far more than 1% of reads need a master:** 5 to 47% in calm. A miss needs both mirrors, and that shard's are late, since their
+  machines are. [A wait that is long enough](late-mirrors.md) makes the restores' p99 a third to seven tenths longer, so the rule stays.
+- **Up to 8.5% of puts were refused in calm**, in two runs of twelve, against an aim of 0.1%. Each time, a master was losing 55% of its cores to the
+  hypervisor, saves took up to 2 s, and most hosts then had theirs refused at once, for 1 s in one run and over 5 s in the other. Likewise a master that lost
+  60% for 15 s kept its ten shards for most of that time. The records do not say which master led the busy shard. Smaller shares are from single starved hosts.
+- **Once, new prompts stalled most hosts.** In the first 4 s of the trial's phase at twice the load, 19,500 restores on 358 hosts took over a second. They
+  waited behind one relay without bytes, until its limit of 4 s, [most likely in a cycle](fan-out.md#a-cycle-on-600-hosts). That is not cured.
 - **The machines.** Their links and their stolen time set the p99 here, so these runs cannot show a restore under 1 ms.
-
-## Three runs of 0.4
-
-**The question.** Each figure above is from one run of an unfinished build. Do 600 owners of the finished one give right answers through the
-same faults, three times, and does the share of reads by masters follow the busiest mirrors' machines there too?
