@@ -188,10 +188,10 @@ Whether runs save fewer puts in an overload, or the hypervisors took more, one r
 same faults, three times, and does the share of reads by masters follow the busiest mirrors' machines there too?
 
 **No block of 29 million was wrong, and no daemon ended by itself.** In calm a typical restore takes 1.5 to 2.7 times its limit, and the p99 3 to 7
-times. On sound hosts the p99 is within twice its limit. Reads by masters were 5 to 21% in calm, and were highest where a busiest mirror's own median round trip was.
+times. On sound hosts the p99 is within twice its limit. Reads by masters were 5 to 21% in calm, and highest in the run whose busy shard had the slowest mirror.
 
-This is `5f150f8e`, with seeds 1, 2 and 3 in turn on one fleet of 200 VMs with three owners each, and five masters as before. Nothing on a restore's path has changed
-since the second fleet, so **what differs from it is the machines**. TCP gave an owner 45 to 48 MB/s, and a tenth of them under 19 to 25. The fastest core hashed
+This is `5f150f8e`, with seeds 1, 2 and 3 in turn on one fleet of 200 VMs with three owners each, and five masters as before. They were other machines
+than the second fleet's, so **the waits do not compare with its**. TCP gave an owner 45 to 48 MB/s, and a tenth of them under 19 to 25. The fastest core hashed
 1.8 to 2.4 times as fast as the slowest. Five hosts in six or more were sound. The command was
 `python3 -m bench.fleet ROLE INDEX --plan=faults --pool=96MiB --shrink=16 --replay-flags=--lookups=always`.
 
@@ -244,7 +244,7 @@ calm p99 and 0.25% refused, against aims of 1.25 and 0.1%. The hypervisors took 
 | The slowest tenth | 16 to 17% | 2% | 19 to 20% | 0 | **22 to 28%** | 2% | 32 to 38% |
 | Masters | 16% | | 21 to 25% | 4% | 14, 6 and 2% | | 45 to 54% |
 
-**The hosts mostly wait**: two fifths of a typical restore is its `match`, and the rest is the bytes. **The last are last because their machines are slower.** Of calm's slowest 1%
+**The hosts mostly wait**: two fifths of a typical restore is its `match`, and the rest is the bytes, beside a second lookup. **The last are last because their machines are slower.** Of calm's slowest 1%
 of restores, 86 to 95% were on the 57 to 102 hosts that were not sound. Each run's three slowest hosts lost 48 to 64% of their time, and none was a mirror.
 
 | Calm | Run 1 | Run 2 | Run 3 |
@@ -260,7 +260,7 @@ of restores, 86 to 95% were on the 57 to 102 hosts that were not sound. Each run
 - **Far more than 1% of reads need a master:** 5 to 47% in calm. A miss needs both mirrors, and that shard's are late, since their
   machines are. [A wait that is long enough](late-mirrors.md) makes the restores' p99 a third to seven tenths longer, so the rule stays.
 - **Up to 8.5% of puts were refused in calm**, in two runs of twelve, against an aim of 0.1%. Each time, a master was losing 55% of its cores to the
-  hypervisor, saves took up to 2 s, and most hosts then had theirs refused at once, for 1 s in one run and over 5 s in the other. Likewise a master that lost
+  hypervisor, the slowest saves took over 2 s, and most hosts then had theirs refused at once, for 1 s in one run and over 5 s in the other. Likewise a master that lost
   60% for 15 s kept its ten shards for most of that time. The records do not say which master led the busy shard. Smaller shares are from single starved hosts.
 - **Once, new prompts stalled most hosts.** In the first 4 s of the trial's phase at twice the load, 19,500 restores on 358 hosts took over a second. They
   waited behind one relay without bytes, until its limit of 4 s, [most likely in a cycle](fan-out.md#a-cycle-on-600-hosts). That is not cured.
