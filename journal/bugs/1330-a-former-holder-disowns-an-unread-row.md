@@ -8,8 +8,10 @@
 
 **The fix.** It disowns no such value until its reclaim is over. The shard goes on asking, so a row that is truly missing is disowned then.
 
-**The cost.** While that disk hangs in its opening, a record that has been given back to the heir counts a copy that cannot be read.
+A second reading found that this held only for a disk that opens in time. A place that has fallen back to the heir is owed to no predecessor, so a late disk was given up. Now the disk is awaited for those values too. The heir claims each in every epoch, so that it learns of its end.
 
-**What is left,** by reading. The heir's claim takes its predecessor's place among the former holders, so nothing is owed to the predecessor. If the disk is then unusable for the whole run, the heir gives it up and reports the row missing. The value keeps its R holders, and lacks only the former holder's protection against their power cut. To keep that, a claim would have to say whether it is for a row.
+To hand the place back to the predecessor would be tidier, but no command does that for a pin. To put off the falling back until the reclaim is over would hang an heir that lacks one drive, since each would wait for the other.
+
+**The cost.** Until that disk is read, such a record counts a copy that cannot be read, and the heir is not ready. If the disk is dead, a restart of the owner makes those copies awaited like any others.
 
 **The tests.** `FormerHoldersWithKeptPools.*`.

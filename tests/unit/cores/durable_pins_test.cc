@@ -340,7 +340,7 @@ class FormerHoldersWithKeptPools : public DurablePins {
   }
 
   // The heirs claim their pools' copies, and become former holders before they have found a row.
-  void cut_power_while_the_heirs_disks_open() {
+  void cut_power_while_the_heirs_disks_open(Duration time_to_open = 2s) {
     for (const size_t host : {0, 1}) {
       rig_.drive(host).set_hanging(true);
       rig_.restart(host, {});
@@ -348,7 +348,7 @@ class FormerHoldersWithKeptPools : public DurablePins {
     rig_.pass(300ms);
     rig_.lose_pool(2);
     rig_.lose_pool(3);
-    rig_.pass(2s);
+    rig_.pass(time_to_open);
     for (const size_t host : {0, 1}) {
       rig_.drive(host).set_hanging(false);
     }
@@ -360,6 +360,28 @@ class FormerHoldersWithKeptPools : public DurablePins {
 TEST_F(FormerHoldersWithKeptPools, DisownNothingThatTheirDisksMayHave) {
   cut_power_while_the_heirs_disks_open();
   expect_first(kPins);
+}
+
+TEST_F(FormerHoldersWithKeptPools, AwaitTheirDisksHoweverLateThoseOpen) {
+  cut_power_while_the_heirs_disks_open(60s);
+  expect_first(kPins);
+}
+
+TEST_F(FormerHoldersWithKeptPools, AwaitThemNoLongerOnceTheValuesHaveEnded) {
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_hanging(true);
+    rig_.restart(host, {});
+  }
+  rig_.pass(300ms);
+  rig_.lose_pool(2);
+  rig_.lose_pool(3);
+  rig_.pass(20s);
+  ASSERT_FALSE(rig_.owner(0).is_ready(rig_.now()));
+  for (uint64_t pin = 0; pin <= kPins; ++pin) {  // The first is the rig's own.
+    ASSERT_TRUE(rig_.call(2, protocol::Erase{{}, rig_.now() + 5s, {key(pin)}}));
+  }
+  rig_.pass(10s);
+  EXPECT_TRUE(rig_.owner(0).is_ready(rig_.now()));
 }
 
 TEST_F(FormerHoldersWithKeptPools, DisownWhatTheirDisksTurnOutToLack) {

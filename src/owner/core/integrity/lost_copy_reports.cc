@@ -44,7 +44,7 @@ void LostCopyReports::give_up(DiskCopy& copy) {
 }
 
 void LostCopyReports::on_record(const protocol::Record& record) {
-  if (!protocol::names(record.holders, context_.self) || awaited_rows_.contains(record.value.id)) {
+  if (!protocol::names(record.holders, context_.self) || awaits_row(record.value.id)) {
     return;
   }
   const Copy* copy = copies_.peek(record.value.id);

@@ -27,7 +27,10 @@ class LostCopyReports {
   void ask_shard(const Digest& key);
   // The disk may have a row of this value that is yet to be read, so no record proves it missing.
   void await_row(WriteId value) { awaited_rows_.insert(value); }
+  void stop_awaiting_row(WriteId value) { awaited_rows_.erase(value); }
   void await_no_rows() { awaited_rows_.clear(); }
+  bool awaits_row(WriteId value) const { return awaited_rows_.contains(value); }
+  bool awaits_any_row() const { return !awaited_rows_.empty(); }
 
   bool is_under_way(WriteId value) const { return under_way_.contains(value); }
   bool is_any_under_way() const { return !under_way_.empty(); }

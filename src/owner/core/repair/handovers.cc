@@ -73,13 +73,13 @@ void Handovers::on_retained(GroupId shard, const protocol::Retained& retained) {
   copies_.disk().retain(value);
   if (copies_.disk().find(value) != nullptr) {
     formers_[{shard, value}] = {key, Standing::kRetained};
-    return;
-  }
-  formers_.erase({shard, value});
-  if (reclaimer_.is_over()) {
-    links_.send_soon(shard, protocol::RowReport{key, value, context_.self, RowState::kMissing});
-  } else {
+    lost_copy_reports_.stop_awaiting_row(value);
+  } else if (!reclaimer_.is_over()) {
+    formers_[{shard, value}] = {key, Standing::kRetained};
     lost_copy_reports_.await_row(value);
+  } else {
+    formers_.erase({shard, value});
+    links_.send_soon(shard, protocol::RowReport{key, value, context_.self, RowState::kMissing});
   }
 }
 
@@ -94,8 +94,19 @@ void Handovers::on_record(GroupId shard, const protocol::Record& record) {
   }
 }
 
+// A row that is still awaited is claimed in each epoch, so that the end of its value is not missed.
+void Handovers::on_saved(GroupId shard, const protocol::Value& value) {
+  if (lost_copy_reports_.awaits_row(value.id) && !copies_.holds(value.id)) {
+    claims_.on_answer(shard, value.id);
+    formers_[{shard, value.id}] = {value.key, Standing::kRetained};
+  } else {
+    on_settled(shard, value.id);
+  }
+}
+
 void Handovers::on_settled(GroupId shard, WriteId value) {
   claims_.on_answer(shard, value);
+  lost_copy_reports_.stop_awaiting_row(value);
   formers_.erase({shard, value});
 }
 

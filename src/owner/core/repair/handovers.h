@@ -23,7 +23,9 @@ class Handovers {
   void on_retained(GroupId shard, const protocol::Retained& retained);
   // Call it before the disk takes in the answer to a lookup.
   void on_record(GroupId shard, const protocol::Record& record);
-  // The shard has said Saved, Released or Revoke, so this owner is no former holder of the value.
+  // The record names this owner. Call it after the copy has taken that in.
+  void on_saved(GroupId shard, const protocol::Value& value);
+  // The shard has said Released or Revoke, so this owner is no former holder of the value.
   void on_settled(GroupId shard, WriteId value);
   void on_cut_off(GroupId shard) { claims_.on_cut_off(shard); }
   void on_serving(GroupId shard);
@@ -52,7 +54,8 @@ class Handovers {
   LostCopyReports& lost_copy_reports_;
   const Reclaimer& reclaimer_;
   Claims claims_;
-  absl::btree_map<std::pair<GroupId, WriteId>, Former> formers_;  // Those with a row.
+  // Those with a row, and those whose row may be on a disk that has not been read.
+  absl::btree_map<std::pair<GroupId, WriteId>, Former> formers_;
   std::array<size_t, kMostDrives> rows_being_proven_{};
   std::optional<Time> began_;
 };
