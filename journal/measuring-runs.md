@@ -23,7 +23,7 @@ We then logged the reason for refusals. In two runs with all lookups, at 130 and
 | An owner with one table too many [gave up all](bugs/1181-one-table-too-many.md). In the end every lookup went to the masters, beside the loads. | The product's | Fixed |
 | A master had a writer for every three cores. On separate machines with 8, saves were shed while 5 were idle. | The product's | One for every two. The gain was not measured here. |
 
-With all lookups, the load and the mirrors take 18 of the 32 cores, and the masters want all of the rest. So that case still refuses 5 to 31% of its saves on one machine, where 0.3 refuses none. The main case below has 3% of the lookups, which leaves the masters 19 cores.
+With all lookups, the load and the mirrors take 18 of the 32 cores, and the masters want all of the rest. So that case refused 5 to 31% of its saves on one machine. 0.3 refused none, but [it had five cores more](#beside-03-on-equal-cores). The main case below has 3% of the lookups, which leaves the masters 19 cores.
 
 ## What the synthetic owners do
 
@@ -80,7 +80,7 @@ The peak itself was not searched for. No run served less at 600,000 than at 300,
 | 2,000 hosts, a million offered, no lookups, 18 cores | 0 | 273,000 | 910,000 | 1,699/3,465 | 16.3 |
 | The same, 0.3 | 1.4 | 268,000 | 878,000 | 2,059/4,345 | 16.0 |
 
-**Plain keys are slower than in 0.3**, by a tenth more cores and twice the p99. The writers have the difference. Feeding the mirrors and packing the pages are both new there, and we did not measure them apart.
+**Plain keys are slower than in 0.3**, by a tenth more cores and twice the p99. [The last section](#beside-03-on-equal-cores) looks for the cause.
 Ten shards with a small table come nearest to the targets. We did not measure how much of that is the shards, and how much the table's size.
 
 ## Single runs of other cases
@@ -105,3 +105,66 @@ The 12.7 cores are 5.9 of writers, 4.8 of link threads, 1.3 of Raft, and 0.7 of 
   Cache misses lead: `RecordPage::find_tag` has 14% of the writers' time, and nothing else over 6%.
 - **Frames are [as dear as before](cheaper-frames.md),** and there are as many.
 - The masters' threads wait for a core about as long as they run, while a fifth of their cores is idle. [Restores do too](waiting-for-cores.md).
+
+## Beside 0.3, on equal cores
+
+The figures above seemed to make today's masters worse than 0.3's in two ways. **With all lookups they are not. With plain keys they are, and that stays open.**
+
+```sh
+fleet="poolkv-bench control --masters 5 --owners 600 --duration 2 --load 1 1"   # and --programs, for 0.3
+$fleet --threads 12 --real-cores 6                                              # the masters on 14 cores
+$fleet --threads 10 --real-cores 3 --lookups 0.03 --through-pool 0.01 --plain-keys   # on 19
+```
+
+These are three runs of f4ad499d and of 0.3, in turn, with 2 million keys and at most one core stolen. The loads are short, and in today's fleets the trials of the sleep, below, ran between them.
+0.3's daemons get today's synthetic owners, with today's pace of frames. No answer was wrong, and no lease was lost.
+
+| | Today | 0.3 |
+|---|---|---|
+| **All lookups, 14 cores.** Refused in the first load after the fill, % | 9, 5, 3 | 5, 2, 1 |
+| Refused in a later load, % | 1, 0, 0 | 7, 2, 0.3 |
+| Its commits | 97/358, 97/245, 77/205 | 187/513, 124/360, 92/260 |
+| Its cores | 12.7, 12.8, 12.9 | 13.3, 13.1, 13.4 |
+| With 17 million keys, one run: refused in three loads, % | 3, 8, 3 | 9, 2, 3 |
+| **Plain keys, 19 cores.** Refused in the later load | 0 | 0 |
+| Commits | **92/219, 67/161, 51/106** | 48/85, 46/84, 47/104 |
+| Cores | **15.8, 15.9, 15.8** | 14.8, 13.9, 14.4 |
+| The writers' | 7.1, 7.0, 6.9 | 6.2, 5.7, 5.9 |
+| The link threads' | 6.5, 6.5, 6.5 | 6.1, 5.9, 6.0 |
+| Thousands of frames a second from the masters | 126 | 87 |
+
+**With all lookups, the machine is full.** The load's threads use 12.0 of their 12 cores, the mirrors 6.0 of 6, and the masters' threads wait for twice as long as they run.
+The mirrors' cores are the price of this release, which a real fleet spreads over its hosts. So whatever else slows the machine becomes refusals. One fleet refused 44% in its first load and 0.1%
+in its eighteenth, with the same code, while only 0.8 and 0.2 cores were stolen. The first load is also the worst on a quiet host. We did not find out why, and the results' page measures only that one.
+
+**With plain keys, the load's threads are full too**, at 9.9 of 10 cores, since they get half as many frames again. So some of that p99 is theirs: their own lateness has a p99 of 16 to 35 ms.
+No function has a tenth of the writers' time, and those that lead are the prefetches and the first search of a page.
+
+### What was tried
+
+The machine drifts by more than most changes gain. So [switches](masters-switches.patch) changed from one load to the next, within one fleet and in random order. Each figure is the median of four or five loads.
+The writers' time is taken relative to the link threads', which cancels the drift.
+
+| | The writers' time | Commit: plain keys | All lookups | Tagged keys, 3% of the lookups |
+|---|---|---|---|---|
+| As it was | | 73/165 | 90/212 | 17/36 |
+| **Spare pages in the heap** | 6% less | | | 16/32 |
+| An entry is freed while it is in the cache | 2% more | | | 17/38 |
+| Six lines of a page are prefetched, not four | 1% more | | | 17/36 |
+| Those three | 5 to 8% less | 72/162 | 80/214 | |
+| No events at all, to see their cost | 2% less | | | 17/35 |
+| A leader's turns go before followers' | | 73/145 | 75/186 | 16/35 |
+| An idle writer takes the others' turns | 1% more | 56/116 | 79/176 | |
+| Long slices for writers, and link threads that do not preempt | | 74/154 | | |
+| Two thirds as many frames of answers | | 73/148 | | 17/47 |
+| A crowded link thread sleeps for 1 ms after each round | | **48/94** | **71/150** | **17/30** |
+
+**Only the spares were taken.** They were measured as lists of each thread, and then built under the heap's lock, so that a table's end returns its slabs. That form was not timed by itself.
+
+**The sleep is the cure for plain keys' tail, and it was not taken.** It spares the link threads 0.2 to 0.9 cores, and adds 0.6 ms to a renewal's median on a calm machine. In the three runs above it gave plain keys 74/152, 47/92 and 41/83,
+and with all lookups it refused nothing, even with 17 million keys. But `test_starved_masters.py` failed with it, in one of two runs on a crowded machine, where 270 of 900 links were answered too late. It passed four runs on a quiet one.
+A form that sleeps only until 1.5 ms after it last woke failed one of four there. Without any sleep, all four passed. That is too few to blame the sleep or to clear it, and the cause was not traced.
+[The patch](gathering-frames.patch) is the first thing to try next, and then the idle writers, which came too late to be simulated.
+
+**Wrong guesses.** On a crowded machine, freeing an entry early seemed to save 7%, and the longer prefetch 3%. Neither showed on a quiet one. We expected fewer answers to give 0.3's waits back, and they did not.
+[Gathering frames](cheaper-frames.md#options) had been dismissed for saving no cores in the sum. Its gain is in the tail.
