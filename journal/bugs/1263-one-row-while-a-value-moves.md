@@ -24,7 +24,9 @@ choose before it had read either.
 | **Keep both rows until one is proven and durable** | Built. It closes the first three. |
 | For the fourth: disown no bad row while a drive is missing | Built and taken out. In 4 of 300 seeds of the simulator's `--drives`, owners never became ready. By our reading a torn last copy kept its shard from being whole, and so its owner awaited the drive for good. |
 | For the fourth: hold the new row back until a sync has made its bytes durable | Built and taken out. No new row is torn then, but an old one on a failed drive may still be bad. |
-| **For the fourth: while a drive is lacking, read each row of an unclosed drive before its claim** | Built. A bad row is never claimed, so its record goes on awaiting the other drive. |
+| For the fourth: while a drive is lacking, read each row of an *unclosed* drive before its claim | Built, and too narrow. An heir that stopped in order before it had read a torn row closed that drive, and the next heir lost the value. |
+| Close no drive that has such unread rows | It cures that, but not a bad spare on a drive that was rightly closed. |
+| **For the fourth: while a drive is lacking, read every row before its claim** | Built. A bad row is never claimed, so its record goes on awaiting the other drive. |
 
 **The fix.** A value's further rows are *spares*. They have slots and pages like any copy, but only one index finds them, so the rest of the owner still sees one row.
 
@@ -37,7 +39,7 @@ choose before it had read either.
   The first version closed them with the old list, and tried the failed drive's sync without a pause. `AStopThatBeginsAmidAMoveKeepsEveryLastCopy` found both.
 
 **Cost.** A moved value has two rows for about a second. An heir that finds a failed drive's old rows reads their twins once.
-One that has crashed *and* lacks a drive reclaims no faster than it reads, with wanted keys first. That was not timed on a large disk.
+One that lacks a drive reclaims no faster than it reads, with wanted keys first. That was not timed on a large disk.
 
 **Tests.** In `several_drives_test.cc`: `AMovedRowOutlastsAPowerCutBeforeItsSync`, `ALateOneKeepsARowThatAFailedOneHasToo`, `AnOldRowStandsInForANewOneThatIsBad` and
 `NoBadRowIsClaimedInPlaceOfOneOnAMissingDrive` are the four cases, and those after them hold the rules of spares.

@@ -369,6 +369,28 @@ TEST_F(SeveralDrives, NoBadRowIsClaimedInPlaceOfOneOnAMissingDrive) {
   EXPECT_EQ(count_readable(), last_);
 }
 
+TEST_F(SeveralDrives, NorIsItAfterAnHeirHasStoppedBeforeItHasReadIt) {
+  move_last_copies();
+  damage_moved_rows();
+  MemoryDrive missing = rig_.drive(0, 0);
+  missing.set_hanging(false);
+  const auto fail_reads_of = [&](WriteId value) {
+    std::ranges::for_each(rig_.drives(0), [&](MemoryDrive& one) { one.spoil_sector(value); });
+  };
+  fail_reads_of(missing.rows().back().value.id);
+  boot_on({rig_.drive(0, 1), rig_.drive(0, 2)});
+  rig_.pass(1s);
+  rig_.owner(0).leave();
+  ASSERT_TRUE(within(60s, [&] { return rig_.owner(0).try_to_go(true, rig_.now()); }));
+  fail_reads_of(WriteId{});
+  rig_.restart(0);
+  EXPECT_FALSE(finishes());
+  EXPECT_LT(count_readable(), last_);
+  boot_on({missing, rig_.drive(0, 0), rig_.drive(0, 1)});
+  ASSERT_TRUE(finishes());
+  EXPECT_EQ(count_readable(), last_);
+}
+
 TEST_F(SeveralDrives, NorIsAStaleOneWhileTheSoundDrivesAreLate) {
   move_last_copies();
   MemoryDrive failed = rig_.drive(0, 0);
