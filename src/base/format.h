@@ -14,7 +14,7 @@ enum class Format : uint16_t {
   k10 = 10,  // Release 0.1.
   k11 = 11,  // Release 0.2.
   k12 = 12,  // Release 0.3.
-  k13 = 13,  // Release 0.4. It is open to additions until that is released.
+  k13 = 13,  // Release 0.4.
 };
 
 // A release reads its own format and every earlier one, so whatever users stored still opens.

@@ -60,7 +60,7 @@ struct Record {
   LastUse last_use{};  // Of the key's previous value, if that was evicted not long before.
 };
 
-static_assert(sizeof(Record) == 72, "it is most of a master's memory");
+static_assert(sizeof(Record) == 72, "batches of commands and answers copy many of these");
 
 // Two of a value's holders, for readers that take turns. A long restore draws on all the holders,
 // but blocks that were saved together share a link.
