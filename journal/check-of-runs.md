@@ -50,7 +50,7 @@ No seed was repeated. Most scenarios ran once or twice, so a rare fault could we
 - **The violation of *resumes* was the new scenario's error.** It expected a fleet to heal by itself after drives with last copies had been emptied. The manual says that they stay awaited.
   Its operator now drains such an owner and removes it by force, and still no pin may be lost. **Nobody else has checked that change.**
 - **Two misses, not traced.** Before any fault, a `restore_into` with 2 s to spare stopped after 15 and 22 ms at an acknowledged small block. Another read had just got it, slowly, and no write or told eviction concerned it.
-  One was in the first row above, and one in the second sabotaged run below. Starved holders that count as silent are only a guess.
+  One was in the first row above, and one in the second sabotaged run below. [The next check](check-of-release-0.4.md#every-violation) traced such misses to its own interrupts.
 
 No old rule or limit was changed. `bad-single-drives` and `lost-drives` excuse unpinned losses, as `bad-drives` does, and `missing-drives-blackouts` has the excuses of `blackouts`.
 
