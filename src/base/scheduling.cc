@@ -34,13 +34,11 @@ cpu_set_t cores_of_process() {
 
 }  // namespace
 
-void set_time_slice(Duration slice, Waking waking) {
+void set_time_slice(Duration slice) {
   Attributes attributes{};
-  // Any other policy is the operator's choice. The first thread is asked, since this one has the
-  // policy of whichever started it.
-  if (syscall(SYS_sched_getattr, getpid(), &attributes, sizeof attributes, 0) == 0 &&
+  // Any other policy is the operator's choice.
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) == 0 &&
       attributes.policy == SCHED_NORMAL) {
-    attributes.policy = waking == Waking::kInTurn ? SCHED_BATCH : SCHED_NORMAL;
     attributes.runtime = slice.count();
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
@@ -67,15 +65,6 @@ void keep_apart() {
 void use_all_cores() {
   const cpu_set_t cores = cores_of_process();
   sched_setaffinity(0, sizeof cores, &cores);
-}
-
-void give_way() {
-  constexpr Duration kLeastWork = 50us;  // Small blocks share a system call.
-  thread_local Time next_time;
-  if (const Time before = Clock::now(); before >= next_time) {
-    std::this_thread::yield();
-    next_time = before + std::max<Duration>(5 * (Clock::now() - before), kLeastWork);
-  }
 }
 
 }  // namespace poolkv

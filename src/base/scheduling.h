@@ -1,6 +1,6 @@
+// No thread that somebody waits for yields its core, or runs as a batch. Where every core is busy,
+// either would cost it the rest of another thread's slice: see journal/busy-cores.md.
 #pragma once
-
-#include <thread>
 
 #include "base/clock.h"
 
@@ -9,15 +9,11 @@ namespace poolkv {
 // For a thread whose work is brief, and that somebody always waits for.
 inline constexpr Duration kBriefSlice = 200us;
 
-// Whether a thread may take the core of a running one as it wakes. That is often its waker, which
-// has others yet to wake.
-enum class Waking : uint8_t { kAtOnce, kInTurn };
-
 // Asks for the calling thread, and those that it starts, to run in slices of this length. Where
 // every core is busy, a thread that wakes then takes one from a thread with longer slices, and does
 // not wait milliseconds for it. Its share of the cores stays the same, so this needs no privilege.
 // Linux ignores it before 6.12.
-void set_time_slice(Duration slice, Waking waking = Waking::kAtOnce);
+void set_time_slice(Duration slice);
 
 // For one of several threads that are woken together to copy bytes. It is confined to a few
 // neighbouring cores, and the next to others. In a virtual machine, Linux would otherwise queue
@@ -26,17 +22,13 @@ void keep_apart();
 // For a thread that one of those may have started.
 void use_all_cores();
 
-// For a thread that copies a save's bytes, between two blocks. Those who wait for its core go
-// first, but that takes no more than a fifth of its time.
-void give_way();
-
-// Keeps the core for up to `longest`, unless another thread wants it. False if that was in vain.
+// Keeps the core for up to `longest`. False if that was in vain.
 template <class Condition>
 bool spin_until(Condition is_met, Duration longest) {
   if (longest <= 0s) {
     return false;
   }
-  for (const Time until = Clock::now() + longest; Clock::now() < until; std::this_thread::yield()) {
+  for (const Time until = Clock::now() + longest; Clock::now() < until;) {
     if (is_met()) {
       return true;
     }

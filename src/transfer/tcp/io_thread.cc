@@ -92,7 +92,7 @@ void IoThread::start_locked() {
 
 void IoThread::work() {
   pthread_setname_np(pthread_self(), name_);
-  set_time_slice(scheduling_.time_slice, scheduling_.waking);
+  set_time_slice(scheduling_.time_slice);
   scheduling_.keeps_apart ? keep_apart() : use_all_cores();
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {

@@ -19,7 +19,6 @@ namespace poolkv::transfer {
 // How a thread shares its core.
 struct SchedulingOptions {
   Duration time_slice{};
-  Waking waking{};
   Duration spin{};
   bool keeps_apart = false;
 };

@@ -89,7 +89,6 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   Next reject();
   Next write_outbox(bool more_follows = false);
 
-  void give_way_to_reads() const;
   void tell_events();
   void end_run_of_events();
 
