@@ -1,5 +1,5 @@
 # What a worker needs to read a link that it is lent.
-add_library(poolkv_wire STATIC seal/chunk_buffer.cc seal/cipher.cc tcp/reply_stream.cc tcp/wire.cc)
+add_library(poolkv_wire STATIC seal/cipher.cc tcp/reply_stream.cc tcp/wire.cc)
 target_link_libraries(poolkv_wire PUBLIC poolkv_protocol PRIVATE poolkv_aegis)
 
 if(POOLKV_CLIENT_ONLY)

@@ -42,6 +42,8 @@ class ReplyStream {
     std::array<iovec, 65> parts_;
     size_t count_ = 0;
     size_t bytes_ = 0;
+    // For bytes that are read ahead, or were already on their way when their piece was abandoned.
+    RecycledBuffer<64 * kKiB> scratch_;
   };
 
   explicit ReplyStream(const FrameMac::Key& key = {}, const std::optional<SealKey>& seal_key = {})

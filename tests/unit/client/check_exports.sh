@@ -9,3 +9,6 @@ if grep -vE '^poolkv::(Client|Interruptible|Queue|Slot|Stream|View)::' <<<"$expo
   ldd "$1" | grep -E 'absl|protobuf|ssl|spdlog|fmt'; then
   exit 1
 fi
+
+# A call may come from a late destructor, so the library keeps nothing that an earlier one destroys.
+! nm --dynamic --undefined-only "$1" | grep atexit

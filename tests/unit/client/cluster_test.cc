@@ -60,6 +60,28 @@ class WithCluster : public testing::Test {
   local::Cluster cluster_;
 };
 
+// Only a sanitizer is sure to see a use of what the thread's other destructors have freed.
+TEST_F(WithCluster, AThreadsLastDestructorMayReadIntoBuffers) {
+  const Chain chain("block", 40, 300 * kKiB);
+  ASSERT_THAT(connect(1).put_many(chain.keys, chain.blocks, {}, kPatience), testing::Each(IsOk()));
+  const auto read = [&, client = connect(0)](size_t first) mutable {
+    for (size_t i = first; i < chain.keys.size(); i += 2) {
+      Bytes buffer(chain.blocks[i].size());
+      const Scatter places{buffer};
+      EXPECT_THAT(client.get_many_into({&chain.keys[i], 1}, {&places, 1}, kPatience).at(0), IsOk());
+      EXPECT_EQ(buffer, chain.values[i]);
+    }
+  };
+  struct Session {
+    std::function<void(size_t)> read;
+    ~Session() { read(1); }
+  };
+  std::thread([&] {
+    thread_local const Session session{read};
+    session.read(0);
+  }).join();
+}
+
 // Each thread has keys of its own, so it knows what every read must give.
 TEST_F(WithCluster, ThreadsShareAClientThroughRestartsOfItsOwner) {
   Client client = connect(0);
