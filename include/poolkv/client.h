@@ -14,7 +14,8 @@ namespace poolkv {
 
 namespace client {
 class Connection;
-}
+class Deadline;
+}  // namespace client
 
 // Thread-safe, and survives a restart of its owner. Copies share one connection, which closes with
 // the last of them. In a forked child every call fails, and the child can connect for itself.
@@ -130,7 +131,9 @@ class POOLKV_API Client {
 };
 
 // While this exists, a call on this thread asks `should_stop` every 50 ms, and after a signal that
-// ends a wait. Once that says yes, the call ends as if its time had run out.
+// ends a wait. Once that says yes, the call ends as if its time had run out. If it throws, the call
+// ends likewise, and then throws that instead of returning: so a write's outcome is unknown, and a
+// stream gives no more. Several may be nested, and any of them ends the call.
 class POOLKV_API Interruptible {
  public:
   explicit Interruptible(std::function<bool()> should_stop);
@@ -139,8 +142,10 @@ class POOLKV_API Interruptible {
   ~Interruptible();
 
  private:
+  friend class client::Deadline;
+
   std::function<bool()> should_stop_;
-  const std::function<bool()>* outer_;
+  const Interruptible* outer_;
 };
 
 }  // namespace poolkv

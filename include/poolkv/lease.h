@@ -67,7 +67,9 @@ class POOLKV_API Slot {
   client::AttachmentHandle attachment_;  // For as long as it has its room.
   std::shared_ptr<void> pages_;          // Its end unmaps the buffer.
   MutableByteSpan buffer_;
-  ByteSpan in_pool_;  // Its room, read-only.
+  const std::byte* room_ = nullptr;  // In the pool, and read-only.
+  uint32_t room_bytes_ = 0;
+  uint32_t serial_ = 0;
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;
   bool is_kept_ = false;

@@ -84,7 +84,8 @@ std::optional<BufferList<ByteSpan>> copy_values(nb::handle values, const KeyList
   const auto spare = std::make_shared<SpareBuffers>(lent);
   client::Deadline deadline(timeout);
   bool is_copied = false;
-  wait_without_gil([&] { is_copied = spare->copy_from_lent(deadline); });
+  wait_without_gil(
+      [&] { is_copied = deadline.run([&] { return spare->copy_from_lent(deadline); }); });
   loans = {spare};
   if (!is_copied) {
     return std::nullopt;

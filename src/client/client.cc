@@ -79,38 +79,42 @@ Result<> Client::delete_(Key key, Timeout timeout) {
 
 std::vector<Result<>> Client::delete_many(Keys keys, Timeout timeout) {
   Deadline deadline(timeout);
-  std::vector<Result<>> results;
-  std::vector<size_t> valid;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (results.emplace_back(check_key(keys[i]))) {
-      valid.push_back(i);
+  return deadline.run([&] {
+    std::vector<Result<>> results;
+    std::vector<size_t> valid;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (results.emplace_back(check_key(keys[i]))) {
+        valid.push_back(i);
+      }
     }
-  }
-  for (size_t first = 0; first < valid.size(); first += protocol::kMaxBatchKeys) {
-    erase(*connection_, keys, batch_at(std::span(valid), first), deadline, results);
-  }
-  return results;
+    for (size_t first = 0; first < valid.size(); first += protocol::kMaxBatchKeys) {
+      erase(*connection_, keys, batch_at(std::span(valid), first), deadline, results);
+    }
+    return results;
+  });
 }
 
 Result<> Client::clear(Timeout timeout) {
   Deadline deadline(timeout);
-  while (true) {
-    const Result<AttachmentGuard> guard = connection_->acquire(deadline);
-    if (!guard) {
-      return as_refusal(guard.error());
+  return deadline.run([&]() -> Result<> {
+    while (true) {
+      const Result<AttachmentGuard> guard = connection_->acquire(deadline);
+      if (!guard) {
+        return as_refusal(guard.error());
+      }
+      Channel& channel = (*guard)->channel();
+      if (std::optional<Call> call = channel.start(protocol::Clear{}, deadline)) {
+        const auto done = call->wait<protocol::NamespaceDone>(deadline);
+        const Result<> result =
+            done ? namespace_result(done->outcome)
+                 : no_answer_error(ErrorCode::kOutcomeUnknown, channel.is_closed());
+        return result ? result : as_refusal(result.error());
+      }
+      if (!channel.is_closed()) {
+        return no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false);
+      }
     }
-    Channel& channel = (*guard)->channel();
-    if (std::optional<Call> call = channel.start(protocol::Clear{}, deadline)) {
-      const auto done = call->wait<protocol::NamespaceDone>(deadline);
-      const Result<> result =
-          done ? namespace_result(done->outcome)
-               : no_answer_error(ErrorCode::kOutcomeUnknown, channel.is_closed());
-      return result ? result : as_refusal(result.error());
-    }
-    if (!channel.is_closed()) {
-      return no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false);
-    }
-  }
+  });
 }
 
 const std::string& Client::namespace_name() const {
@@ -122,20 +126,22 @@ Result<std::optional<Placement>> Client::where(Key key, Timeout timeout) {
     return valid.error();
   }
   Deadline deadline(timeout);
-  while (true) {
-    const Result<AttachmentGuard> guard = connection_->acquire(deadline);
-    if (!guard) {
-      return guard.error();
+  return deadline.run([&]() -> Result<std::optional<Placement>> {
+    while (true) {
+      const Result<AttachmentGuard> guard = connection_->acquire(deadline);
+      if (!guard) {
+        return guard.error();
+      }
+      Attachment& owner = **guard;
+      const protocol::Locate request{.key = owner.digest(key)};
+      if (auto located = owner.channel().ask<protocol::Located>(request, deadline)) {
+        return to_placement(*std::move(located), request.key, owner.limits());
+      }
+      if (!owner.channel().is_closed()) {
+        return no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
+      }
     }
-    Attachment& owner = **guard;
-    const protocol::Locate request{.key = owner.digest(key)};
-    if (auto located = owner.channel().ask<protocol::Located>(request, deadline)) {
-      return to_placement(*std::move(located), request.key, owner.limits());
-    }
-    if (!owner.channel().is_closed()) {
-      return no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
-    }
-  }
+  });
 }
 
 Result<std::string> Client::digest(Key key, Timeout timeout) {
@@ -143,20 +149,24 @@ Result<std::string> Client::digest(Key key, Timeout timeout) {
     return valid.error();
   }
   Deadline deadline(timeout);
-  const Result<AttachmentGuard> owner = connection_->acquire(deadline);
-  if (!owner) {
-    return owner.error();
-  }
-  return to_hex((*owner)->digest(key));
+  return deadline.run([&]() -> Result<std::string> {
+    const Result<AttachmentGuard> owner = connection_->acquire(deadline);
+    if (!owner) {
+      return owner.error();
+    }
+    return to_hex((*owner)->digest(key));
+  });
 }
 
 Result<Limits> Client::limits(Timeout timeout) {
   Deadline deadline(timeout);
-  const Result<AttachmentGuard> owner = connection_->acquire(deadline);
-  if (!owner) {
-    return owner.error();
-  }
-  return (*owner)->limits();
+  return deadline.run([&]() -> Result<Limits> {
+    const Result<AttachmentGuard> owner = connection_->acquire(deadline);
+    if (!owner) {
+      return owner.error();
+    }
+    return (*owner)->limits();
+  });
 }
 
 }  // namespace poolkv

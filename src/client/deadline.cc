@@ -1,5 +1,6 @@
 #include "client/deadline.h"
 
+#include <cxxabi.h>
 #include <poolkv/client.h>
 
 #include <algorithm>
@@ -18,17 +19,16 @@ constexpr Duration kLongestPause = 20ms;
 constexpr Duration kGraceInLine = 50ms;
 constexpr size_t kBytesAfterGrace = 64 * kKiB;
 
-thread_local const std::function<bool()>* should_stop_thread = nullptr;
+thread_local const Interruptible* innermost_of_thread = nullptr;
 thread_local Time wait_limit_of_thread = Time::max();
 
 }  // namespace
 
 Interruptible::Interruptible(std::function<bool()> should_stop)
-    : should_stop_(std::move(should_stop)),
-      outer_(std::exchange(should_stop_thread, &should_stop_)) {}
+    : should_stop_(std::move(should_stop)), outer_(std::exchange(innermost_of_thread, this)) {}
 
 Interruptible::~Interruptible() {
-  should_stop_thread = outer_;
+  innermost_of_thread = outer_;
 }
 
 namespace client {
@@ -58,7 +58,7 @@ Time Deadline::for_owner() const {
 
 Duration Deadline::slice() const {
   const Duration longest = std::max(std::min(at_, wait_limit_of_thread) - Clock::now(), Duration());
-  return should_stop_thread != nullptr ? std::min(longest, kInterruptInterval) : longest;
+  return innermost_of_thread != nullptr ? std::min(longest, kInterruptInterval) : longest;
 }
 
 bool Deadline::may_copy(size_t bytes) {
@@ -72,10 +72,31 @@ bool Deadline::may_copy(size_t bytes) {
   return bytes_copied_late_ <= kCopyStepBytes;
 }
 
+bool Deadline::is_interrupted() {
+  const Interruptible* const innermost = innermost_of_thread;
+  bool should_stop = false;
+  try {
+    for (const Interruptible* asked = innermost; asked && !should_stop; asked = asked->outer_) {
+      innermost_of_thread = asked->outer_;  // A call that it makes itself must not ask it again.
+      should_stop = asked->should_stop_();
+    }
+  } catch (abi::__forced_unwind&) {
+    throw;  // The thread is being cancelled, which nobody may put off.
+  } catch (...) {
+    thrown_ = std::current_exception();
+    should_stop = true;
+  }
+  innermost_of_thread = innermost;
+  return should_stop;
+}
+
+void Deadline::rethrow() {
+  if (thrown_) {
+    std::rethrow_exception(std::exchange(thrown_, nullptr));
+  }
+}
+
 bool Deadline::should_give_up() {
-  const auto is_interrupted = [] {
-    return should_stop_thread != nullptr && (*should_stop_thread)();
-  };
   if (!has_passed() && (Clock::now() >= wait_limit_of_thread || is_interrupted())) {
     expire();
   }

@@ -3,6 +3,8 @@
 #include <poolkv/types.h>
 
 #include <algorithm>
+#include <exception>
+#include <type_traits>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -28,10 +30,24 @@ class WaitLimit {
 };
 
 // When a call must end. Every wait and every copy goes through here, so that an Interruptible or a
-// WaitLimit can bring it forward.
+// WaitLimit can bring it forward. One that throws brings it forward too, so the code of a call
+// has only one way to end early, and no exception of the user's passes through it.
 class Deadline {
  public:
   explicit Deadline(Timeout timeout);
+
+  // Runs a call, or one step of a stream, and then throws what an Interruptible has thrown in it.
+  template <class Call>
+  auto run(Call call) {
+    if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
+      call();
+      rethrow();
+    } else {
+      auto result = call();
+      rethrow();
+      return result;
+    }
+  }
 
   Time at() const { return at_; }
   Duration left() const;
@@ -80,6 +96,8 @@ class Deadline {
   Duration slice() const;
   bool may_copy(size_t bytes);
   void expire() { at_ = Time(); }
+  bool is_interrupted();
+  void rethrow();
   bool should_give_up();
 
   Time at_;
@@ -87,6 +105,7 @@ class Deadline {
   Time next_interrupt_check_;
   size_t bytes_copied_late_ = 0;
   Stopwatch stopwatch_;
+  std::exception_ptr thrown_;
 };
 
 }  // namespace poolkv::client

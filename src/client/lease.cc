@@ -27,7 +27,7 @@ Slot::~Slot() {
 
 Result<> Slot::commit(PutOptions options, Timeout timeout) {
   client::Deadline deadline(timeout);
-  return client::commit_slots({this, 1}, options, deadline).front();
+  return deadline.run([&] { return client::commit_slots({this, 1}, options, deadline).front(); });
 }
 
 }  // namespace poolkv

@@ -41,16 +41,18 @@ Result<std::vector<std::string>> Client::tagged_keys(Keys names, Keys tags, Time
     return valid.error();
   }
   client::Deadline deadline(timeout);
-  const Result<client::AttachmentGuard> owner = connection_->acquire(deadline);
-  if (!owner) {
-    return owner.error();
-  }
-  std::vector<std::string> keys;
-  keys.reserve(names.size());
-  for (size_t index = 0; index < names.size(); ++index) {
-    keys.push_back((*owner)->tagged_key(names[index], tags[index]));
-  }
-  return keys;
+  return deadline.run([&]() -> Result<std::vector<std::string>> {
+    const Result<client::AttachmentGuard> owner = connection_->acquire(deadline);
+    if (!owner) {
+      return owner.error();
+    }
+    std::vector<std::string> keys;
+    keys.reserve(names.size());
+    for (size_t index = 0; index < names.size(); ++index) {
+      keys.push_back((*owner)->tagged_key(names[index], tags[index]));
+    }
+    return keys;
+  });
 }
 
 }  // namespace poolkv

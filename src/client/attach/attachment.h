@@ -10,6 +10,7 @@
 #include "client/attach/channel.h"
 #include "client/attach/closable_ref_count.h"
 #include "client/attach/handshake.h"
+#include "client/attach/open_reservations.h"
 #include "client/attach/slot_budget.h"
 #include "client/fork_guard.h"
 
@@ -26,7 +27,7 @@ using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
 
 // Holds one slot's room, as a view does, and keeps the attachment's channel in place.
 struct EndWriteLease {
-  SlotId slot{};
+  ReservationId reservation;
   size_t segment = 0;
   int64_t charge = 0;
   void operator()(Attachment* attachment) const;
@@ -128,13 +129,14 @@ class alignas(64) Attachment {
   static Slot take_for_commit(Slot& slot);
   // One that is in place takes the room along.
   static Buffer take_buffer(Slot& slot);
-  static ByteSpan room_of(const Slot& slot) { return slot.in_pool_; }
+  static ByteSpan room_of(const Slot& slot) { return {slot.room_, slot.room_bytes_}; }
   static size_t segment_of(const Slot& slot) { return slot.segment_; }
   static void abandon(Slot& slot);
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);
-  static void surrender(Slot& slot);  // It has no buffer, and is the owner's from now on.
+  // It has no buffer, and is the owner's from now on. False if it had ended already.
+  static bool surrender(Slot& slot);
 
  private:
   friend struct LeaveAttachment;
@@ -153,6 +155,11 @@ class alignas(64) Attachment {
     return static_cast<SlotBuffer*>(slot.pages_.get());
   }
 
+  static ReservationId reservation_of(const Slot& slot) {
+    return {SlotId{slot.slot_}, slot.serial_};
+  }
+  static void let_go(Slot& slot);
+
   // An empty value lies nowhere, whatever its offset says.
   static size_t segment_of(Extent extent) {
     return extent.size == 0 ? 0 : extent.offset / pool::kSegmentBytes;
@@ -167,6 +174,7 @@ class alignas(64) Attachment {
   }
 
   bool verify(SlotId slot, Checksum expected, Checksum found);
+  void abandon(ReservationId reservation);
   void end_write(const EndWriteLease& lease);
   void discard(const protocol::WorkerReply& late);
   // Any of these may be the end of this object.
@@ -192,6 +200,7 @@ class alignas(64) Attachment {
 
   const ino_t pool_id_;
   SlotBudget slot_budget_;
+  OpenReservations reservations_;
   std::atomic<size_t> parts_;  // The segments that are mapped, and the calls as one.
   std::optional<Channel> channel_;
   std::shared_ptr<Attachment> self_;

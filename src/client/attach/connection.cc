@@ -33,16 +33,19 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& socket_p
   const std::shared_ptr<Connection> connection(
       new Connection(path, options.namespace_name, *std::move(event)), UnlessInherited());
   Deadline deadline(timeout);
-  if (Result<> attached = connection->attach(deadline); !attached) {
-    return attached.error();
-  }
-  auto thread = start_thread("poolkv-client", [self = connection.get()] { self->keep_attached(); });
-  if (!thread) {
-    connection->current_.load()->retire();
-    return thread.error();
-  }
-  connection->thread_ = *std::move(thread);
-  return connection;
+  return deadline.run([&]() -> Result<std::shared_ptr<Connection>> {
+    if (Result<> attached = connection->attach(deadline); !attached) {
+      return attached.error();
+    }
+    auto thread =
+        start_thread("poolkv-client", [self = connection.get()] { self->keep_attached(); });
+    if (!thread) {
+      connection->current_.load()->retire();
+      return thread.error();
+    }
+    connection->thread_ = *std::move(thread);
+    return connection;
+  });
 }
 
 Connection::~Connection() {

@@ -26,93 +26,101 @@ Result<std::vector<size_t>> copy_prefix(Connection& connection, Keys keys, Desti
                                         Timeout timeout) {
   Result<> verdict = check_keys(keys);
   Deadline deadline(timeout);
-  const ReportAtEnd report(connection, deadline.stopwatch());
-  std::vector<size_t> sizes;
-  Copier copier(connection, keys, destination, Want::kPrefix, deadline);
-  const std::vector<size_t> indexes = all_indexes(keys);
-  for (bool again = true; verdict && again && sizes.size() < keys.size();) {
-    const size_t first = sizes.size();
-    for (const Finding& found : copier.read(batch_at(std::span(indexes), first))) {
-      const auto& size = copier.result(sizes.size());
-      if (size && *size) {
-        copier.note_delivered(sizes.size());
-        sizes.push_back(**size);
-        continue;
+  return deadline.run([&]() -> Result<std::vector<size_t>> {
+    const ReportAtEnd report(connection, deadline.stopwatch());
+    std::vector<size_t> sizes;
+    Copier copier(connection, keys, destination, Want::kPrefix, deadline);
+    const std::vector<size_t> indexes = all_indexes(keys);
+    for (bool again = true; verdict && again && sizes.size() < keys.size();) {
+      const size_t first = sizes.size();
+      for (const Finding& found : copier.read(batch_at(std::span(indexes), first))) {
+        const auto& size = copier.result(sizes.size());
+        if (size && *size) {
+          copier.note_delivered(sizes.size());
+          sizes.push_back(**size);
+          continue;
+        }
+        again = !size && found.status == ReadStatus::kOverBudget &&
+                copier.should_ask_again(sizes.size() > first, found.is_beyond_budget);
+        if (!size && !again) {
+          verdict = check_end_of_prefix(found, sizes.size());
+        } else if (size && size->error().code != ErrorCode::kRetry) {  // That only ends it.
+          verdict = size->error();
+        }
+        break;
       }
-      again = !size && found.status == ReadStatus::kOverBudget &&
-              copier.should_ask_again(sizes.size() > first, found.is_beyond_budget);
-      if (!size && !again) {
-        verdict = check_end_of_prefix(found, sizes.size());
-      } else if (size && size->error().code != ErrorCode::kRetry) {  // That only ends it.
-        verdict = size->error();
-      }
-      break;
     }
-  }
-  if (!verdict) {
-    return verdict.error();
-  }
-  return sizes;
+    if (!verdict) {
+      return verdict.error();
+    }
+    return sizes;
+  });
 }
 
 std::vector<Size> copy_each(Connection& connection, Keys keys, Destination destination,
                             Timeout timeout) {
   std::vector<Size> results(keys.size());
   Deadline deadline(timeout);
-  const ReportAtEnd report(connection, deadline.stopwatch());
-  Copier copier(connection, keys, destination, Want::kEach, deadline);
-  std::vector<size_t> waiting = all_indexes(keys);
-  for (bool again = true; again;) {
-    const std::vector<size_t> round = std::exchange(waiting, {});
-    bool is_beyond_budget = true;
-    for (size_t position = 0; position < round.size();) {
-      for (const Finding& found : copier.read(batch_at(std::span(round), position))) {
-        const size_t index = round[position++];
-        if (const auto& size = copier.result(index)) {
-          copier.note_delivered(index);
-          results[index] = *size ? Size(std::optional(**size)) : size->error();
-          continue;
-        }
-        results[index] = found.error ? Size(*found.error) : Size();
-        if (found.status == ReadStatus::kOverBudget) {
-          waiting.push_back(index);
-          is_beyond_budget = is_beyond_budget && found.is_beyond_budget;
+  return deadline.run([&] {
+    const ReportAtEnd report(connection, deadline.stopwatch());
+    Copier copier(connection, keys, destination, Want::kEach, deadline);
+    std::vector<size_t> waiting = all_indexes(keys);
+    for (bool again = true; again;) {
+      const std::vector<size_t> round = std::exchange(waiting, {});
+      bool is_beyond_budget = true;
+      for (size_t position = 0; position < round.size();) {
+        for (const Finding& found : copier.read(batch_at(std::span(round), position))) {
+          const size_t index = round[position++];
+          if (const auto& size = copier.result(index)) {
+            copier.note_delivered(index);
+            results[index] = *size ? Size(std::optional(**size)) : size->error();
+            continue;
+          }
+          results[index] = found.error ? Size(*found.error) : Size();
+          if (found.status == ReadStatus::kOverBudget) {
+            waiting.push_back(index);
+            is_beyond_budget = is_beyond_budget && found.is_beyond_budget;
+          }
         }
       }
+      again = !waiting.empty() &&
+              copier.should_ask_again(waiting.size() < round.size(), is_beyond_budget);
     }
-    again = !waiting.empty() &&
-            copier.should_ask_again(waiting.size() < round.size(), is_beyond_budget);
-  }
-  return results;
+    return results;
+  });
 }
 
 }  // namespace
 
 std::vector<Result<std::optional<View>>> Client::get_many(Keys keys, Timeout timeout) {
   Deadline deadline(timeout);
-  const ReportAtEnd report(*connection_, deadline.stopwatch());
-  std::vector<Result<std::optional<View>>> results;
-  results.reserve(keys.size());
-  for_each_finding(*connection_, keys, Want::kEach, deadline, [&](Finding& finding) {
-    if (finding.error) {
-      results.emplace_back(*std::move(finding.error));
-    } else {
-      results.emplace_back(std::move(finding.view));
-    }
-    return true;
+  return deadline.run([&]() -> std::vector<Result<std::optional<View>>> {
+    const ReportAtEnd report(*connection_, deadline.stopwatch());
+    std::vector<Result<std::optional<View>>> results;
+    results.reserve(keys.size());
+    for_each_finding(*connection_, keys, Want::kEach, deadline, [&](Finding& finding) {
+      if (finding.error) {
+        results.emplace_back(*std::move(finding.error));
+      } else {
+        results.emplace_back(std::move(finding.view));
+      }
+      return true;
+    });
+    return results;
   });
-  return results;
 }
 
 std::vector<Result<bool>> Client::contains_many(Keys keys, Timeout timeout, LookupOptions options) {
   const Want want = options.exact ? Want::kPresence : Want::kUsable;
   Deadline deadline(timeout);
-  std::vector<Result<bool>> results;
-  for_each_probe(*connection_, keys, want, deadline, [&](const Finding& finding) {
-    results.push_back(finding.error ? Result<bool>(*finding.error) : finding.is_present());
-    return true;
+  return deadline.run([&]() -> std::vector<Result<bool>> {
+    std::vector<Result<bool>> results;
+    for_each_probe(*connection_, keys, want, deadline, [&](const Finding& finding) {
+      results.push_back(finding.error ? Result<bool>(*finding.error) : finding.is_present());
+      return true;
+    });
+    return results;
   });
-  return results;
 }
 
 Result<size_t> Client::match(Keys keys, Timeout timeout, LookupOptions options) {
@@ -120,17 +128,19 @@ Result<size_t> Client::match(Keys keys, Timeout timeout, LookupOptions options) 
     return valid.error();
   }
   Deadline deadline(timeout);
-  const Want want = options.exact ? Want::kPresence : Want::kUsablePrefix;
-  Result<size_t> length = size_t{0};
-  for_each_probe(*connection_, keys, want, deadline, [&](const Finding& finding) {
-    if (finding.error && (options.exact || *length == 0)) {
-      length = *finding.error;
-    } else if (finding.is_present()) {
-      ++*length;
-    }
-    return finding.is_present();
+  return deadline.run([&]() -> Result<size_t> {
+    const Want want = options.exact ? Want::kPresence : Want::kUsablePrefix;
+    Result<size_t> length = size_t{0};
+    for_each_probe(*connection_, keys, want, deadline, [&](const Finding& finding) {
+      if (finding.error && (options.exact || *length == 0)) {
+        length = *finding.error;
+      } else if (finding.is_present()) {
+        ++*length;
+      }
+      return finding.is_present();
+    });
+    return length;
   });
-  return length;
 }
 
 Result<std::vector<View>> Client::restore(Keys keys, Timeout timeout) {
@@ -139,21 +149,23 @@ Result<std::vector<View>> Client::restore(Keys keys, Timeout timeout) {
     return verdict.error();
   }
   Deadline deadline(timeout);
-  const ReportAtEnd report(*connection_, deadline.stopwatch());
-  std::vector<View> views;
-  views.reserve(keys.size());
-  for_each_finding(*connection_, keys, Want::kPrefix, deadline, [&](Finding& finding) {
-    if (!finding.view) {
-      verdict = check_end_of_prefix(finding, views.size());
-      return false;
+  return deadline.run([&]() -> Result<std::vector<View>> {
+    const ReportAtEnd report(*connection_, deadline.stopwatch());
+    std::vector<View> views;
+    views.reserve(keys.size());
+    for_each_finding(*connection_, keys, Want::kPrefix, deadline, [&](Finding& finding) {
+      if (!finding.view) {
+        verdict = check_end_of_prefix(finding, views.size());
+        return false;
+      }
+      views.push_back(*std::move(finding.view));
+      return true;
+    });
+    if (!verdict) {
+      return verdict.error();
     }
-    views.push_back(*std::move(finding.view));
-    return true;
+    return views;
   });
-  if (!verdict) {
-    return verdict.error();
-  }
-  return views;
 }
 
 Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scatter> buffers,

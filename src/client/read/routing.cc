@@ -64,16 +64,18 @@ Result<BlockCounts> Client::locate(Keys keys, Timeout timeout) {
     return valid.error();
   }
   Deadline deadline(timeout);
-  BlockCounts counts;
-  Result<protocol::ReadStatus> end = protocol::ReadStatus::kNextRound;
-  while (end && *end == protocol::ReadStatus::kNextRound) {
-    const Result<AttachmentGuard> owner = connection_->acquire(deadline);
-    end = owner ? locate_some(**owner, keys, deadline, counts) : owner.error();
-  }
-  if (!end && counts.empty()) {
-    return end.error();
-  }
-  return counts;
+  return deadline.run([&]() -> Result<BlockCounts> {
+    BlockCounts counts;
+    Result<protocol::ReadStatus> end = protocol::ReadStatus::kNextRound;
+    while (end && *end == protocol::ReadStatus::kNextRound) {
+      const Result<AttachmentGuard> owner = connection_->acquire(deadline);
+      end = owner ? locate_some(**owner, keys, deadline, counts) : owner.error();
+    }
+    if (!end && counts.empty()) {
+      return end.error();
+    }
+    return counts;
+  });
 }
 
 Result<> Client::prefetch(Keys keys, Timeout timeout) {
@@ -81,27 +83,29 @@ Result<> Client::prefetch(Keys keys, Timeout timeout) {
     return valid;
   }
   Deadline deadline(timeout);
-  const Time wanted_until = deadline.at();
-  for (size_t sent = 0; sent < keys.size();) {
-    const Result<AttachmentGuard> guard = connection_->acquire(deadline);
-    if (!guard) {
-      return guard.error();
+  return deadline.run([&]() -> Result<> {
+    const Time wanted_until = deadline.at();
+    for (size_t sent = 0; sent < keys.size();) {
+      const Result<AttachmentGuard> guard = connection_->acquire(deadline);
+      if (!guard) {
+        return guard.error();
+      }
+      Attachment& owner = **guard;
+      const Keys batch = batch_at(keys, sent);
+      protocol::Prefetch request{.deadline = wanted_until, .keys = digests_of(owner, batch)};
+      if (sent > 0) {
+        request.after = owner.digest(keys[sent - 1]);
+      }
+      if (owner.channel().tell(std::move(request), deadline)) {
+        sent += batch.size();
+      } else if (owner.channel().is_closed()) {
+        sent = 0;
+      } else {
+        return no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
+      }
     }
-    Attachment& owner = **guard;
-    const Keys batch = batch_at(keys, sent);
-    protocol::Prefetch request{.deadline = wanted_until, .keys = digests_of(owner, batch)};
-    if (sent > 0) {
-      request.after = owner.digest(keys[sent - 1]);
-    }
-    if (owner.channel().tell(std::move(request), deadline)) {
-      sent += batch.size();
-    } else if (owner.channel().is_closed()) {
-      sent = 0;
-    } else {
-      return no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
-    }
-  }
-  return {};
+    return {};
+  });
 }
 
 Result<std::vector<bool>> Client::contains_locally(Keys keys, Timeout timeout) {
@@ -109,16 +113,18 @@ Result<std::vector<bool>> Client::contains_locally(Keys keys, Timeout timeout) {
     return valid.error();
   }
   Deadline deadline(timeout);
-  const Result<AttachmentGuard> owner = connection_->acquire(deadline);
-  if (!owner) {
-    return owner.error();
-  }
-  std::vector<bool> found;
-  found.reserve(keys.size());
-  for (const Key key : keys) {
-    found.push_back((*owner)->has_locally((*owner)->digest(key)));
-  }
-  return found;
+  return deadline.run([&]() -> Result<std::vector<bool>> {
+    const Result<AttachmentGuard> owner = connection_->acquire(deadline);
+    if (!owner) {
+      return owner.error();
+    }
+    std::vector<bool> found;
+    found.reserve(keys.size());
+    for (const Key key : keys) {
+      found.push_back((*owner)->has_locally((*owner)->digest(key)));
+    }
+    return found;
+  });
 }
 
 }  // namespace poolkv

@@ -8,7 +8,7 @@ constexpr Duration kLongestWaitForAPass = 100ms;
 
 }  // namespace
 
-// One call. An Interruptible may throw at any wait or copy.
+// One call.
 class SharedChecksums::Visit {
  public:
   Visit(SharedChecksums& shared, std::span<const ByteSpan> values)

@@ -15,15 +15,20 @@ class PrefixReader final : private Tended {
       : connection_(std::move(connection)),
         names_(keys.begin(), keys.end()),
         keys_(names_.begin(), names_.end()),
-        deadline_(timeout) {
-    const std::lock_guard lock(mutex_);
-    start_round();
-  }
+        deadline_(timeout) {}
   ~PrefixReader() override { connection_->stop_tending(*this); }
 
-  Result<std::optional<View>> next();
+  void start() {
+    const std::lock_guard lock(mutex_);
+    deadline_.run([&] { start_round(); });
+  }
+  Result<std::optional<View>> next() {
+    const std::lock_guard lock(mutex_);
+    return deadline_.run([&] { return take_next(); });
+  }
 
  private:
+  Result<std::optional<View>> take_next();
   bool tend() override;
   void start_round();
   void take_answer();
@@ -46,8 +51,7 @@ class PrefixReader final : private Tended {
   Time handed_over_ = Clock::now();
 };
 
-Result<std::optional<View>> PrefixReader::next() {
-  const std::lock_guard lock(mutex_);
+Result<std::optional<View>> PrefixReader::take_next() {
   deadline_.stopwatch().note_copy(handed_over_);
   while (given_ < keys_.size()) {
     Finding* finding = await_next();
@@ -119,7 +123,9 @@ Finding* PrefixReader::await_next() {
 void PrefixReader::verify(Finding& finding) {
   const Time began = Clock::now();
   Deadline unhurried(Timeout::max());  // A block that is at hand is given however late it is.
-  const bool is_good = verify_views({&finding, 1}, connection_->checksums(), unhurried);
+  const bool is_good = unhurried.run([&] {
+    return verify_views({&finding, 1}, connection_->checksums(), unhurried);
+  });
   deadline_.stopwatch().note_copy(began);
   if (!is_good && !deadline_.pause()) {
     finding.error = damaged_copy_error();
@@ -140,7 +146,10 @@ Result<Stream> Client::restore_stream(Keys keys, Timeout timeout) {
   if (const Result<> valid = client::check_keys(keys); !valid) {
     return valid.error();
   }
-  return Stream({new client::PrefixReader(connection_, keys, timeout), client::UnlessInherited()});
+  std::shared_ptr<client::PrefixReader> reader(new client::PrefixReader(connection_, keys, timeout),
+                                               client::UnlessInherited());
+  reader->start();
+  return Stream(std::move(reader));
 }
 
 Result<std::optional<View>> Stream::next() {
@@ -150,9 +159,11 @@ Result<std::optional<View>> Stream::next() {
   if (!std::get_deleter<client::UnlessInherited>(reader_)->fork_guard.is_this_process()) {
     return client::inherited_error();
   }
-  Result<std::optional<View>> block = reader_->next();
-  if (!block || !*block) {
-    reader_.reset();
+  // A throw ends the stream too, since it may take a block along.
+  std::shared_ptr<client::PrefixReader> reader = std::move(reader_);
+  Result<std::optional<View>> block = reader->next();
+  if (block && *block) {
+    reader_ = std::move(reader);
   }
   return block;
 }

@@ -23,9 +23,8 @@ void give_up(std::span<Slot> slots, std::span<Result<>> results) {
       Slot slot = Attachment::take_for_commit(slots[next]);
       buffers.push_back(Attachment::take_buffer(slot));
       results[next] = owner ? late_copy_error(ErrorCode::kRefused) : owner.error();
-      if (owner && Attachment::of(slot) != nullptr) {
+      if (owner && Attachment::of(slot) != nullptr && Attachment::surrender(slot)) {
         rooms.push_back(Attachment::describe(slot).slot);
-        Attachment::surrender(slot);
       }
     }
     if (owner) {

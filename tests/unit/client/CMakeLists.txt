@@ -2,8 +2,8 @@ add_library(poolkv_client_harness STATIC harness.cc lone_owner.cc)
 target_include_directories(poolkv_client_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_client_harness PUBLIC poolkv_client_static poolkv_owner_ipc)
 
-poolkv_test(client_test SOURCES calls_test.cc copies_test.cc lifetime_test.cc queue_test.cc
-            gateway_test.cc shared_checksums_test.cc slots_test.cc stream_test.cc LIBRARIES poolkv_client_harness)
+poolkv_test(client_test SOURCES busy_cores_test.cc calls_test.cc copies_test.cc lifetime_test.cc queue_test.cc
+            gateway_test.cc interruptions_test.cc shared_checksums_test.cc slots_test.cc stream_test.cc LIBRARIES poolkv_client_harness)
 
 poolkv_test(checked_copy_test SOURCES checked_copy_test.cc LIBRARIES poolkv_client_harness)
 

@@ -92,6 +92,11 @@ size_t LoneOwner::reservations_made() const {
   return reservations_made_;
 }
 
+size_t LoneOwner::stale_abandons() const {
+  const std::lock_guard lock(mutex_);
+  return stale_abandons_;
+}
+
 size_t LoneOwner::reserved() const {
   const std::lock_guard lock(mutex_);
   return cells_.size() - std::ranges::count(cells_, WorkerId{}, &Cell::reserved_by);
@@ -202,7 +207,7 @@ void LoneOwner::handle(WorkerId worker, const Commit& commit) {
 
 void LoneOwner::handle(WorkerId worker, const Abandon& abandon) {
   for (const SlotId slot : abandon.slots) {
-    take_back(worker, slot);
+    stale_abandons_ += take_back(worker, slot) ? 0 : 1;
   }
 }
 

@@ -27,6 +27,8 @@ class LoneOwner final : private owner::GatewayEvents {
   // Requests wait from now until `resume`.
   void stall();
   void resume();
+  // Until the lock ends, it reads no further from its sockets.
+  std::unique_lock<std::mutex> freeze() { return std::unique_lock(mutex_); }
   // No value is a local hit, though all are still there.
   void lose_serving_lease();
 
@@ -39,6 +41,7 @@ class LoneOwner final : private owner::GatewayEvents {
 
   size_t requests() const;  // That have arrived.
   size_t reservations_made() const;
+  size_t stale_abandons() const;  // Of slots that were not reserved.
   size_t reserved() const;
   size_t leased() const;
   owner::WorkerFacts facts() const { return gateway_->facts(); }
@@ -87,6 +90,7 @@ class LoneOwner final : private owner::GatewayEvents {
   std::vector<std::pair<WorkerId, protocol::WorkerRequest>> held_back_;
   size_t requests_ = 0;
   size_t reservations_made_ = 0;
+  size_t stale_abandons_ = 0;
 
   net::EventLoop loop_;
   std::unique_ptr<owner::Gateway> gateway_;

@@ -28,7 +28,8 @@ class SharedChecksumsTest : public testing::Test {
     });
     Deadline deadline(1h);
     std::this_thread::sleep_for(200ms);  // An Interruptible is asked only so often.
-    const auto checksum = checksums_.take(std::array{ByteSpan(value_)}, deadline).at(0);
+    const auto checksum =
+        deadline.run([&] { return checksums_.take(std::array{ByteSpan(value_)}, deadline).at(0); });
     EXPECT_TRUE(has_run);
     return checksum;
   }
