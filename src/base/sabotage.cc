@@ -225,6 +225,8 @@ Safeguard named(std::string_view name) {
       {"check-each-drive", Safeguard::kCheckEachDrive},
       {"list-new-drives", Safeguard::kListNewDrives},
       {"close-with-lists", Safeguard::kCloseWithLists},
+      {"bear-with-ailing-drives", Safeguard::kBearWithAilingDrives},
+      {"evict-only-charged-rows", Safeguard::kEvictOnlyChargedRows},
       {"empty-lost-drives", Safeguard::kEmptyLostDrives},
       {"doubt-mending-owners", Safeguard::kDoubtMendingOwners},
       {"count-machines", Safeguard::kCountMachines},

@@ -278,12 +278,14 @@ enum class Safeguard {
   kResumeFromSettled,        // A mirror resumes from before every unsettled key,
   kResumeOnlySameLog,        // and only in the history that it has followed.
   // Several drives.
-  kAwaitEveryDrive,     // An heir awaits each drive that the newest label lists,
-  kCheckEachDrive,      // and takes no old copy for it.
-  kListNewDrives,       // A new drive takes no copy until an older one lists it.
-  kCloseWithLists,      // A closed drive's label has the other drives' last writes.
-  kEmptyLostDrives,     // The copies of a drive that is lost are fetched again.
-  kDoubtMendingOwners,  // Until then, no removal counts on their owner.
+  kAwaitEveryDrive,       // An heir awaits each drive that the newest label lists,
+  kCheckEachDrive,        // and takes no old copy for it.
+  kListNewDrives,         // A new drive takes no copy until an older one lists it.
+  kCloseWithLists,        // A closed drive's label has the other drives' last writes.
+  kEmptyLostDrives,       // The copies of a drive that is lost are fetched again.
+  kDoubtMendingOwners,    // Until then, no removal counts on their owner.
+  kBearWithAilingDrives,  // A drive's hiccup takes no room from the disk,
+  kEvictOnlyChargedRows,  // and the rows of one that is out of service are no victims.
   // Quorum reads.
   kGiveUpWithoutQuorum,  // No call whose caller can recompute waits for masters that are gone.
   kAbstainUnapplied,     // A replica abstains while an entry that it has not applied names the key,

@@ -61,7 +61,7 @@ void Evictor::ask_shard(Copy& victim, DiskTrouble disk) {
   const GroupId shard = context_.shard_of(value.key);
   unhurried_[value.id] = shard;
   const bool is_cold = protocol::is_cold(context_.now - policy.last_used(victim.slot));
-  // What a working disk has skipped, those of the other holders have too: see DiskAdmission.
+  // What a working disk has skipped, those of the other holders have too: see `is_admitted`.
   const bool spares_others = policy.last_used(victim.slot) <= disk.missed_until &&
                              !(victim.is_inherited && disk.has_missed_none_inherited) &&
                              enforced(Safeguard::kSpareSoundCopies);

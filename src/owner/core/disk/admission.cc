@@ -1,6 +1,6 @@
 #include "owner/core/disk/admission.h"
 
-#include <utility>
+#include <algorithm>
 
 #include "base/scramble.h"
 #include "owner/core/disk/drive.h"
@@ -21,15 +21,22 @@ double lot_of(const DiskCandidate& candidate) {
 
 }  // namespace
 
-bool DiskAdmission::admit(const DiskCandidate& candidate, double backlog, Time now) {
-  debt_ = std::max(0.0, debt_ - in_seconds(now - std::exchange(debt_as_of_, now)) * limit_);
-  const double burst = limit_ > 0 ? debt_ / (limit_ * in_seconds(kDiskWriteBurst)) : 0;
-  // All, until half of the burst or of the backlog is used up, and none once the whole is.
-  if (lot_of(candidate) >= 2 * (1 - std::max(backlog, burst))) {
-    return false;
-  }
-  debt_ += limit_ > 0 ? 1.0 * kDiskPageBytes * disk_pages_for(candidate.value.size) : 0;
-  return true;
+bool is_admitted(const DiskCandidate& candidate, double pressure) {
+  return lot_of(candidate) < 2 * (1 - pressure);
+}
+
+void WriteDebt::add(uint32_t value_size, Time now) {
+  bytes_ = limit_ > 0 ? bytes_at(now) + 1.0 * kDiskPageBytes * disk_pages_for(value_size) : 0;
+  as_of_ = now;
+}
+
+double WriteDebt::pressure(uint64_t further_bytes, Time now) const {
+  const double bytes = bytes_at(now) + static_cast<double>(further_bytes);
+  return limit_ > 0 ? bytes / (limit_ * in_seconds(kDiskWriteBurst)) : 0;
+}
+
+double WriteDebt::bytes_at(Time now) const {
+  return std::max(0.0, bytes_ - in_seconds(now - as_of_) * limit_);
 }
 
 }  // namespace poolkv::owner

@@ -59,7 +59,7 @@ Time DiskCatchUp::missed_until() const {
 bool DiskCatchUp::is_out_of_order() const {
   const bool may_open_in_time = operations_.state() == protocol::DiskState::kOpening &&
                                 context_.now < open_by_ && !has_kept_pool_;
-  return !operations_.is_sound() && !may_open_in_time;
+  return !operations_.can_write() && !may_open_in_time;
 }
 
 // No faster than the disk takes them, or most would be turned away for the backlog. To fill a new

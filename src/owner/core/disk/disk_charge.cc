@@ -35,9 +35,9 @@ bool DiskCharge::has_room_for(uint32_t size, uint64_t cleared_pages) const {
   return total() + pages_for(size) + more_gaps <= *limit_ + cleared_pages && could_hold(size);
 }
 
-bool DiskCharge::could_hold(uint32_t size) const {
-  return !limit_ || (pinned_pages() + pages_for(size) <= capacity_with(pages_for(size)) &&
-                     rows_.fits_between_pins(size));
+bool DiskCharge::fits_beside_pins(uint32_t size) const {
+  return pinned_pages() + pages_for(size) <= capacity_with(pages_for(size)) &&
+         rows_.fits_between_pins(size);
 }
 
 void DiskCharge::impose() {

@@ -34,7 +34,8 @@ class DiskCharge {
   // Whether a new copy may be taken now, if so many of the charged pages are free for the asking.
   bool has_room_for(uint32_t size, uint64_t cleared_pages) const;
   // Whether evictions could make that room.
-  bool could_hold(uint32_t size) const;
+  bool could_hold(uint32_t size) const { return !limit_ || fits_beside_pins(size); }
+  bool fits_beside_pins(uint32_t size) const;
 
   // Every copy is taken, until `impose` is called. It begins so.
   void lift() { limit_.reset(); }

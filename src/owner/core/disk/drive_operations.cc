@@ -7,6 +7,11 @@ namespace poolkv::owner {
 
 using protocol::DiskState;
 
+void DriveOperations::begin() {
+  state_ = DiskState::kWorking;
+  ailed_for_ = {};
+}
+
 void DriveOperations::write(DiskCopy& copy, Extent from, Done done) {
   drive_.write(add(copy, Kind::kWrite, std::move(done)), copy.row, from);
 }
@@ -66,6 +71,32 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   return true;
 }
 
+void DriveOperations::poll(bool is_any_drive_fit) {
+  // A longer gap is a pause of the owner's own.
+  const Duration elapsed =
+      std::min(context_.now - std::exchange(polled_at_, context_.now), kDiskTimeout);
+  if (!is_fit() && is_any_drive_fit) {
+    ailed_at_ = context_.now;
+    ailed_for_ += elapsed;
+  } else if (is_fit() && context_.now >= ailed_at_ + kDiskFailsFor) {
+    ailed_for_ = {};
+  }
+  // No read can clear the name of a drive that has no copies left, so time does.
+  if (disk_.on(id_).pages == 0 && context_.now >= fails_until_) {
+    reads_fail_since_.reset();
+  }
+}
+
+DriveHealth DriveOperations::health() const {
+  if (is_lost()) {
+    return DriveHealth::kLost;
+  }
+  if (ailed_for_ >= kDriveIsUnreliableAfter) {
+    return DriveHealth::kUnreliable;
+  }
+  return is_fit() ? DriveHealth::kSound : DriveHealth::kAiling;
+}
+
 DiskState DriveOperations::state() const {
   if (overdue_ > 0) {
     return DiskState::kStalled;
@@ -87,7 +118,7 @@ bool DriveOperations::is_unreadable() const {
          (reads_fail_since_ && context_.now >= *reads_fail_since_ + kDiskHangsAfter);
 }
 
-bool DriveOperations::is_sound() const {
+bool DriveOperations::can_write() const {
   return takes_work() &&
          (!has_failed_latest_write_ || context_.now >= last_mishap_ + kDiskIsTriedAgainAfter);
 }
@@ -103,12 +134,6 @@ bool DriveOperations::has_long_not_synced() const {
 bool DriveOperations::is_lost() const {
   return is_unreadable() || has_long_not_synced() ||
          (overdue_ > 0 && context_.now >= silent_since_ + kDriveIsLostAfter);
-}
-
-void DriveOperations::forgive_if_empty() {
-  if (reads_fail_since_ && disk_.on(id_).pages == 0 && context_.now >= fails_until_) {
-    reads_fail_since_.reset();
-  }
 }
 
 bool DriveOperations::are_syncs_slow() const {

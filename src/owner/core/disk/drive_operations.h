@@ -4,6 +4,7 @@
 #include <map>
 
 #include "owner/core/disk/disk_copies.h"
+#include "owner/core/disk/drive_health.h"
 #include "owner/core/disk/unsynced_writes.h"
 
 namespace poolkv::owner {
@@ -20,7 +21,7 @@ class DriveOperations {
       : context_(context), disk_(disk), id_(id), drive_(*context.drives[raw(id)]) {}
 
   // One of these ends the opening.
-  void begin() { state_ = protocol::DiskState::kWorking; }
+  void begin();
   void give_up() { state_ = protocol::DiskState::kUnusable; }
 
   // Neither calls `done` at once. A write ends its copy unless it succeeds and `done` saves that.
@@ -30,7 +31,12 @@ class DriveOperations {
   // False if the operation was a sync.
   bool on_done(const DiskCompletion& completion);
 
-  protocol::DiskState state() const;
+  // A drive is blamed for the time that it ails only while another is fit.
+  void poll(bool is_any_drive_fit);
+
+  DriveHealth health() const;
+  bool is_lost() const;
+  protocol::DiskState state() const;  // For the operator.
   UnsyncedWrites& unsynced() { return unsynced_; }
   const UnsyncedWrites& unsynced() const { return unsynced_; }
   // While an overdue operation has not ended, nothing should begin that can wait.
@@ -43,20 +49,17 @@ class DriveOperations {
   // For long, its reads have only hung or failed.
   bool is_unreadable() const;
   // Whether a value that came now could be expected to reach the disk.
-  bool is_sound() const;
+  bool can_write() const;
   // Whether a row that was written now would soon be durable.
-  bool can_sync() const { return is_sound() && unsynced_.are_trusted() && !is_sync_overdue(); }
-  bool is_sync_overdue() const;
+  bool can_sync() const { return can_write() && unsynced_.are_trusted() && !is_sync_overdue(); }
+  // Whether nothing is wrong with it at the moment.
+  bool is_fit() const { return can_sync() && !is_lost(); }
   bool has_trouble_syncing() const { return has_failed_latest_sync_ || is_sync_overdue(); }
   bool has_long_not_synced() const;
-  // Its copies would be safer on another drive.
-  bool is_lost() const;
   bool are_syncs_slow() const;
   Time last_mishap() const { return last_mishap_; }
   uint64_t finished_writes() const { return finished_writes_; }
   uint64_t errors() const { return errors_; }
-  // No read can clear the name of a drive that has no copies left, so time does.
-  void forgive_if_empty();
 
  private:
   enum class Kind : uint8_t { kWrite, kLoad, kCheck, kSync };
@@ -70,6 +73,7 @@ class DriveOperations {
   };
 
   bool are_reads_stalled() const;
+  bool is_sync_overdue() const;
   DiskOpId add(DiskCopy& copy, Kind kind, Done done);
   void on_overdue(DiskOpId id);
   void tell(Operation& operation, std::optional<DiskResult> result);
@@ -98,6 +102,9 @@ class DriveOperations {
   std::optional<Time> reads_fail_since_;  // With no success since.
   bool has_failed_latest_write_ = false;
   Time last_mishap_ = Time::min();  // When a write last failed, or an overdue operation ended.
+  Time polled_at_;
+  Time ailed_at_;
+  Duration ailed_for_{};  // Since it was last well for `kDiskFailsFor`.
 };
 
 }  // namespace poolkv::owner
