@@ -101,6 +101,10 @@ struct OwnerIdentity {
   HintSince<Format::k13, std::vector<std::string>> cards;
 };
 
+// The root keeps every identity for good, and tells it to all.
+inline constexpr size_t kMaxMachineBytes = 255;
+inline constexpr size_t kMaxIdentityBytes = 4 * kKiB;
+
 // Only the synthetic owners of `poolkv-bench control` have none. Other owners leave them alone.
 inline bool has_data_port(const OwnerIdentity& identity) {
   return !identity.address.empty();

@@ -20,6 +20,16 @@ struct Lineup {
   friend bool operator==(const Lineup&, const Lineup&) = default;
 };
 
+// Each key of a read makes a question for each mirror, so a list from the wire needs a bound.
+inline bool is_well_formed(const Lineup& lineup) {
+  constexpr size_t kMostMirrors = 8;
+  const auto is_named_once = [&](Incarnation one) {
+    return std::ranges::count(lineup.mirrors, one) == 1;
+  };
+  return lineup.mirrors.size() <= kMostMirrors &&
+         std::ranges::all_of(lineup.mirrors, is_named_once);
+}
+
 // The leader wants this owner as a mirror, and waits for its Watch. An owner drops a table from an
 // earlier epoch unless this comes before the epoch's first Renewed.
 struct Enlist {

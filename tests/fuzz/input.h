@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -73,10 +74,24 @@ class Input {
       for (auto& element : value) {
         fill(element);
       }
+      if constexpr (codec::List<T>) {
+        lengthen(value);
+      }
     } else if constexpr (codec::kIsA<T, std::variant>) {
       fill_variant(value, std::make_index_sequence<std::variant_size_v<T>>());
     } else {
       boost::pfr::for_each_field(value, [&](auto& field) { fill(field); });
+    }
+  }
+
+  // Now and then, with copies of its elements, so that a few bytes make a list of thousands.
+  template <class T>
+  void lengthen(T& list) {
+    const size_t length = list.size();
+    if (length > 0 && byte() >= 240 && !std::exchange(has_long_list_, true)) {
+      for (size_t more = size_t{1} << (byte() % 12); more > 0; --more) {
+        list.push_back(typename T::value_type(list[list.size() - length]));
+      }
     }
   }
 
@@ -101,6 +116,7 @@ class Input {
   }
 
   ByteSpan rest_;
+  bool has_long_list_ = false;  // Only one, since nested ones would multiply.
   Time earliest_;
 };
 

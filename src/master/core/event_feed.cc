@@ -5,6 +5,7 @@ namespace poolkv::master {
 namespace {
 
 constexpr size_t kKeptEvents = 65'536;
+constexpr Duration kRestForEachEvent = 1us;  // Several times what it takes to send one.
 
 }  // namespace
 
@@ -25,11 +26,23 @@ void EventFeed::publish(std::span<const protocol::Event> events) {
 }
 
 void EventFeed::subscribe(const Address& address, const protocol::Subscribe& request) {
-  std::map<GroupId, uint64_t> seen;
+  Request latest{address};
   for (const protocol::EventCount& count : request.seen) {
-    seen[count.group] = count.events;
+    latest.seen[count.group] = count.events;
   }
   const std::lock_guard lock(mutex_);
+  const auto place = place_of(address.link);
+  (place != line_.end() ? *place : line_.emplace_back()) = std::move(latest);
+}
+
+std::optional<LinkId> EventFeed::admit_next(Time now) {
+  const std::lock_guard lock(mutex_);
+  if (line_.empty() || now < rests_until_) {
+    return std::nullopt;
+  }
+  const auto [address, seen] = std::move(line_.front());
+  line_.pop_front();
+  rests_until_ = now + static_cast<int64_t>(latest_.size()) * kRestForEachEvent;
   for (size_t age = 0; age < latest_.size(); ++age) {
     const protocol::Event& event = latest_[(oldest_ + age) % kKeptEvents];
     if (const auto found = seen.find(event.group);
@@ -38,11 +51,19 @@ void EventFeed::subscribe(const Address& address, const protocol::Subscribe& req
     }
   }
   subscribers_[address.link] = address;
+  return address.link;
 }
 
 void EventFeed::unsubscribe(LinkId link) {
   const std::lock_guard lock(mutex_);
   subscribers_.erase(link);
+  if (const auto place = place_of(link); place != line_.end()) {
+    line_.erase(place);
+  }
+}
+
+std::deque<EventFeed::Request>::iterator EventFeed::place_of(LinkId link) {
+  return std::ranges::find(line_, link, [](const Request& each) { return each.address.link; });
 }
 
 }  // namespace poolkv::master

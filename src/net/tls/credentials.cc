@@ -10,7 +10,8 @@
 namespace poolkv::net {
 namespace {
 
-constexpr Duration kLongestGrace = 10s;
+// Of the ten seconds that are promised, the rest is for noticing the files, and for a sweep.
+constexpr Duration kLongestGrace = 7s;
 
 }  // namespace
 

@@ -94,6 +94,11 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
     return Error{ErrorCode::kInvalidArgument,
                  "--machine is empty; name the machine, or leave it out for the host's name"};
   }
+  if (options.machine.size() > protocol::kMaxMachineBytes) {
+    return Error{ErrorCode::kInvalidArgument, "--machine has over " +
+                                                  std::to_string(protocol::kMaxMachineBytes) +
+                                                  " bytes; give a shorter name"};
+  }
   const uint64_t kernel = id_of_kernel();
   if (kernel == 0 && !options.is_machine_named) {
     return Error{ErrorCode::kInvalidArgument,

@@ -67,7 +67,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   template <class Write>
   void write_now(Write write) {
     if (begin_turn()) {
-      end_short_turn(is_secure_ && write());
+      end_short_turn(is_secure_ && !has_lapsed_ && write());
     }
   }
 

@@ -64,7 +64,7 @@ class AnsweringLink final : public QuestionLink {
   AnsweringLink(Context& context, Channel channel);
 
  private:
-  bool prepare() override { return true; }
+  bool prepare() override { return Clock::now() < due_.load(); }
   Next exchange() override;
   bool on_frame(ByteSpan body) override;
 };

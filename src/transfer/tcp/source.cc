@@ -82,6 +82,9 @@ bool Source::is_silent(Duration patience) const {
 
 void Source::sweep(Time now) {
   bytes_asked_lately -= bytes_asked_lately / kSweepsRemembered;
+  for (const auto& link : lent) {
+    link->wake_if_due(now);
+  }
   for (size_t lane = 0; lane < kLanes; ++lane) {
     PullLinks& links = lanes_[lane];
     for (const auto& link : links) {

@@ -41,6 +41,7 @@ def test_no_program_takes_a_flag_for_a_value(command, words, tmp_path):
         ("fresh = true", "at every start"),
         ("spin = 20", "write one like 20ms"),
         ("machine = ''", "--machine is empty"),
+        (f"machine = '{'m' * 256}'", "--machine has over 255 bytes"),
         ("advertise = '127.0.0.1:0'", "nobody can dial"),
         ("advertise = '0.0.0.0:7200'", "nobody can dial"),
         ("advertise = '127.0.0.010:7200'", "no leading zeros"),

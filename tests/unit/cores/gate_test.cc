@@ -1,6 +1,7 @@
 // Peers that have a good certificate, and say what is not theirs to say.
 #include <gtest/gtest.h>
 
+#include "master/core/lanes/tab.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv::protocol {
@@ -173,6 +174,70 @@ TEST_F(GateTest, AFencedOwnerIsStillAnswered) {
 
 TEST_F(GateTest, AnOwnerTakesNothingThatIsMeantForAnOperator) {
   EXPECT_FALSE(rig_.owner(0).on_master_batch(LinkId{1}, encode(FromMaster{Event{}}), rig_.now()));
+}
+
+TEST_F(GateTest, AnOwnerTakesNoLineupWithRepeatsOrWithoutEnd) {
+  const auto takes = [&](std::vector<Incarnation> mirrors) {
+    const ShardReply reply{GroupId{1}, Epoch{99}, Lineup{LogIndex{1}, std::move(mirrors)}};
+    return rig_.owner(0).on_master_batch(LinkId{1}, encode(FromMaster{reply}), rig_.now());
+  };
+  std::vector<Incarnation> many;
+  while (many.size() < 100) {
+    many.push_back(static_cast<Incarnation>(many.size() + 1));
+  }
+  EXPECT_TRUE(takes({attacker_, victim_}));
+  EXPECT_FALSE(takes({victim_, victim_}));
+  EXPECT_FALSE(takes(many));
+}
+
+TEST_F(GateTest, NoOwnerRegistersWithANameForItsMachineThatHasNoEnd) {
+  const RunSecret secret{9, 9};
+  const Register request{
+      {"new", std::string(kMiB, 'm'), "address", Rig::kPoolBytes, nonce_of("new", secret)}};
+  EXPECT_FALSE(send(connect_owner("new", secret), request));
+  expect_no_harm();
+}
+
+TEST_F(GateTest, AnOwnerThatSendsFarBeyondItsWindowsLosesItsLinkUntilTheLogHasCaughtUp) {
+  const auto request = [&](auto body) {
+    return ShardRequest{GroupId{1}, attacker_, Epoch{99}, body};
+  };
+  const ToMaster run =
+      request(PutRun{{{attacker_, 1000}, UINT64_MAX}, std::vector<Block>(64), {attacker_}});
+  const LinkId link = connect_owner("0", Rig::secret_of(0));
+  ASSERT_TRUE(send(link, request(Renew{Term{2}})));
+  rig_.set_stalled(GroupId{1});
+  ASSERT_TRUE(send(link, run));
+
+  const Bytes frame = encode(run);
+  size_t sent = 0;
+  while (sent < 3 * master::Tab::kMostBytes && rig_.frontend().on_batch(link, frame, rig_.now())) {
+    sent += frame.size();
+  }
+  EXPECT_GT(sent, master::Tab::kMostBytes / 2);
+  EXPECT_LT(sent, 2 * master::Tab::kMostBytes);
+  EXPECT_FALSE(send(connect_owner("0", Rig::secret_of(0)), run));
+
+  rig_.set_stalled(std::nullopt);
+  rig_.pass(2s);
+  EXPECT_TRUE(send(connect_owner("0", Rig::secret_of(0)), run));
+}
+
+TEST_F(GateTest, TheRootLinesUpOnlySoManyOrdersAndTakesOneThatIsRepeatedLater) {
+  const LinkId tool = connect(Party::kOperator, "operator");
+  const Order drain{Action::kDrainOwner, "1"};
+  const Bytes in_vain = encode(ToMaster{Order{Action::kDrainOwner, std::string(60, 'x')}});
+  rig_.set_stalled(kRootGroup);
+  for (int order = 0; order < 10'000; ++order) {
+    ASSERT_TRUE(rig_.frontend().on_batch(tool, in_vain, rig_.now()));
+    rig_.master().poll(rig_.now());
+  }
+  ASSERT_TRUE(send(tool, drain));
+  rig_.set_stalled(std::nullopt);
+  rig_.pass(1s);
+  EXPECT_FALSE(member(1).leaving);
+  ASSERT_TRUE(send(tool, drain));
+  EXPECT_TRUE(member(1).leaving);
 }
 
 class NoteTest : public GateTest {

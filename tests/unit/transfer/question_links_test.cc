@@ -104,6 +104,22 @@ INSTANTIATE_TEST_SUITE_P(, QuestionLinksTest,
                          testing::Values(QuestionSecurity::kNone, QuestionSecurity::kAuthenticated,
                                          QuestionSecurity::kSealed, QuestionSecurity::kTls));
 
+TEST(QuestionLinks, APeerThatLeavesItsAnswersUnreadLosesItsLink) {
+  TestOwner mirror;
+  RawPeer reader = RawPeer::dial(mirror.peer());
+  reader.send(Hello{.is_for_questions = true});
+  reader.await_input();
+  // More than the sockets hold, and less than would close the link at once.
+  for (size_t asked = 0; asked < 7 * kMiB; asked += 16 * kKiB) {
+    ASSERT_TRUE(reader.ask(Bytes(16 * kKiB)));
+  }
+  for (const Time deadline = Clock::now() + 60s; mirror.counters().connections > 0;
+       std::this_thread::sleep_for(10ms)) {
+    ASSERT_LT(Clock::now(), deadline);
+  }
+  EXPECT_EQ(mirror.counters().protocol_errors, 0);
+}
+
 TEST(QuestionLinks, AFrameThatIsTooLongOrHasAWrongTagEndsTheLink) {
   TestOwner mirror;
   for (const size_t size : {size_t{10}, kMaxQuestionBytes + 1}) {

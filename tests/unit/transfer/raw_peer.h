@@ -43,6 +43,13 @@ class RawPeer {
 
   bool send(const Request& request) { return write(frame(request)); }
 
+  bool ask(ByteSpan question) {
+    Bytes bytes;
+    append_raw_frame(question, bytes);
+    outgoing_mac_.sign(bytes);
+    return write(bytes);
+  }
+
   bool reply(const Reply& reply) {
     Bytes bytes;
     writer_.append(reply, reader_.format(), bytes);

@@ -41,7 +41,8 @@ LinkGate::Verdict LinkGate::check(const protocol::ToMaster& message, const Fleet
                                                                                     : verdict;
   }
   if (const auto* request = std::get_if<protocol::Register>(&message)) {
-    return is_this_run(request->identity) ? kAdmit : kClose;
+    const bool is_small = encoded_size(request->identity) <= protocol::kMaxIdentityBytes;
+    return is_small && is_this_run(request->identity) ? kAdmit : kClose;
   }
   if (const auto* hello = std::get_if<protocol::Hello>(&message)) {
     return check_hello(*hello);

@@ -7,6 +7,7 @@
 #include "master/core/lanes/errands.h"
 #include "master/core/lanes/notices.h"
 #include "master/core/lanes/outlook.h"
+#include "master/core/lanes/tab.h"
 #include "master/core/shard_state/stripes.h"
 
 namespace poolkv::master {
@@ -17,6 +18,7 @@ struct View {
   std::shared_ptr<const consensus::VoterView> voter_view = std::make_shared<consensus::VoterView>();
   protocol::Renewed renewal;  // But for its `sent`.
   Stripes uncovered;          // See MirrorFeeds.
+  Time proposals_held_since = Time::max();
 };
 
 // Where one link thread and one shard's writer meet. Nobody else touches it, and the writer only in
@@ -29,6 +31,7 @@ struct alignas(64) Lane {
 
   // From the link thread.
   Errands errands;
+  Tab tab;
   uint64_t awaited_after = 0;  // It has already waited for the pass after this one.
 
   // From the writer.

@@ -20,6 +20,7 @@ class LaneReader {
   struct Client {
     LinkQueue queue;
     std::vector<Session> sessions;  // By shard.
+    bool has_overrun = false;       // A request was dropped, so the link must be closed: see Tab.
   };
 
   LaneReader(Shared& shared, size_t thread) : shared_(shared), thread_(thread) {}
