@@ -202,12 +202,14 @@ everything: tools-test $(BUILD)/build.ninja
 python: $(VENV)/has-poolkv
 
 # The earlier releases, for the tests of upgrades.
-RELEASES := build/released/built build/released-0.2/built build/released-0.3/built
+RELEASES := build/released/built build/released-0.2/built build/released-0.3/built \
+            build/released-0.4/built
 released: $(RELEASES)
 
 build/released/built: COMMIT = 4dea12d168988f61c42bb30f8b4f1fca415ace3e
 build/released-0.2/built: COMMIT = 77d5f52272f6aba704783174516820e8d224a0eb
 build/released-0.3/built: COMMIT = b807402bcc05af6d066f782edcdfa4b926369ff9
+build/released-0.4/built: COMMIT = 1c03806e577cc42acc9f7c535503e6f68a5988b4
 build/released/built: tests/formats/record_released.cc $(wildcard tests/formats/*.h)
 $(RELEASES): scripts/build-released cmake/released.cmake | $(VENV)/requirements-build
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-released $(COMMIT) $(VENV) $(@D)

@@ -5,7 +5,7 @@ import signal
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from harness import Cluster, Node, metric, put_eventually, read, wait_until
+from harness import Cluster, Node, metric, output_of, put_eventually, read, wait_until
 from released import use_programs
 
 Start = Callable[..., Cluster]
@@ -67,7 +67,7 @@ def roll(fleet: Cluster, programs: Path) -> None:
         node.stop_for_restart() if node in fleet.owners else node.terminate()
         use_programs(node, programs)
         node.restart()
-        fleet.tool("wait", node.name)
+        output_of(str(programs / "poolkv"), "wait", node.name, "--dir", fleet.dir)
 
 
 def contents(owner: Node, keys: Iterable[str]) -> dict[str, bytes | None]:

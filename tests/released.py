@@ -7,13 +7,13 @@ from typing import Protocol
 RELEASE_0_1 = Path(__file__).resolve().parent.parent / "build/released"
 RELEASE_0_2 = RELEASE_0_1.with_name("released-0.2")
 RELEASE_0_3 = RELEASE_0_1.with_name("released-0.3")
-RELEASES = {"0.1": RELEASE_0_1, "0.2": RELEASE_0_2, "0.3": RELEASE_0_3}
+RELEASE_0_4 = RELEASE_0_1.with_name("released-0.4")
+RELEASES = {"0.1": RELEASE_0_1, "0.2": RELEASE_0_2, "0.3": RELEASE_0_3, "0.4": RELEASE_0_4}
 
 # The last release, which alone runs beside this one.
-RELEASED_BIN = RELEASE_0_3 / "bin"
-RELEASED_SOURCE = RELEASE_0_3 / "source"
-RELEASED_VERSION = "0.3.0"
-RELEASED_FORMAT = 12
+RELEASED_BIN = RELEASE_0_4 / "bin"
+RELEASED_SOURCE = RELEASE_0_4 / "source"
+RELEASED_VERSION = "0.4.0"
 
 
 def package_of(release: str) -> Path:

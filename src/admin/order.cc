@@ -55,10 +55,6 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
     const auto* status = std::get_if<protocol::MasterStatus>(&message);
     const auto* result = std::get_if<protocol::OrderResult>(&message);
     if (status != nullptr && status->leads_root && fleet && status->fleet == *fleet) {
-      if (order.action == protocol::Action::kEraseDisks && status->formats->fleet < Format::k13) {
-        verdict = {.error = protocol::kErasingNeedsUpgrade};
-        return;
-      }
       if (sent == 0) {
         order.given_at = status->version;
       }

@@ -14,14 +14,18 @@ enum class Format : uint16_t {
   k10 = 10,  // Release 0.1.
   k11 = 11,  // Release 0.2.
   k12 = 12,  // Release 0.3.
-  k13 = 13,  // Release 0.4.
+  k13 = 13,  // Releases 0.4 and 0.5.
 };
 
 // A release reads its own format and every earlier one, so whatever users stored still opens.
 inline constexpr Format kOldestFormat = Format::k10;
 inline constexpr Format kNewestFormat = Format::k13;
 // A worker, a daemon or a tool that speaks only earlier ones is refused.
-inline constexpr Format kOldestPeerFormat = Format::k12;
+inline constexpr Format kOldestPeerFormat = Format::k13;
+inline constexpr const char* kWayUpFromOlderFormat =
+    "A fleet that still runs in an older format must first be upgraded to release 0.4, up to "
+    "`poolkv upgrade finish`. Or else stop all its daemons, and then start them all as this "
+    "release. See docs/operating/upgrades.md";
 
 constexpr bool is_spoken(Format format) {
   return format >= kOldestFormat && format <= kNewestFormat;

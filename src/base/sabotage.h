@@ -130,8 +130,6 @@ enum class Safeguard {
   kEvictDiskByCommit,  // and never leaves the disk without one.
   kSpareSlowDisks,     // Late writes alone hold up no load.
   kScrubDisk,          // Every copy there is checked now and then.
-  kWriteTails,         // A value may lie on any free pages,
-  kTailsAwaitFormat,   // once no owner can go back to a release that would not read it.
   kChargeUnwritten,    // A copy that is only in memory has its room there,
   kLiftCharge,         // but a disk that has failed holds up no put.
   kReserveForPins,     // Nothing new takes the pool's room for pins that are only on the disk.
@@ -150,8 +148,6 @@ enum class Safeguard {
   kInheritAsFormer,     // Its heir becomes one,
   kFallBackToFormers,   // and either takes the place of holders that are all gone.
   kReinstateFormers,    // One that runs also takes the place of a disk that cannot be read.
-  kWritePinsAhead,      // Before format 13, a pin is durable on its new holder's disk before Adopt,
-  kKeepPinsOnDisks,     // and its last copy on a disk moves only to another.
   // Which copies count.
   kOutwaitSilentDisks,  // No copy is given up because its disk hangs,
   kEndOnlyMismatches,   // or gives an error.

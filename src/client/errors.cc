@@ -159,8 +159,8 @@ Result<> namespace_result(protocol::NamespaceOutcome outcome) {
           "see `poolkv status`"};
     case kTooMany:
       return Error{ErrorCode::kInvalidArgument, protocol::too_many_namespaces()};
-    case kNotUpgraded:
-      return refused(protocol::kNamespacesNeedUpgrade);
+    case kNotUpgraded:  // No owner says so since format 11.
+      break;
   }
   return Error{ErrorCode::kOutcomeUnknown,
                "the clear timed out, and may yet take effect; repeat it, and see `poolkv status`"};

@@ -65,8 +65,6 @@ struct Order {
 
 inline constexpr std::string_view kOrderOvertaken = "a later order has overtaken this one";
 
-inline constexpr const char* kErasingNeedsUpgrade = "erasing disks needs `poolkv upgrade finish`";
-
 struct OrderResult {
   uint64_t nonce = 0;
   std::string error;                         // Empty on success.

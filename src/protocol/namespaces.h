@@ -29,9 +29,6 @@ inline std::string fault_of_namespace_name(std::string_view name) {
                    " printable ASCII characters";
 }
 
-inline constexpr const char* kNamespacesNeedUpgrade =
-    "namespaces and clears begin with `poolkv upgrade finish`";
-
 inline std::string too_many_namespaces() {
   return "a fleet may have " + std::to_string(kMaxNamespaces) +
          " namespaces, and this one has that many; free one with `poolkv namespace remove`";

@@ -1,4 +1,4 @@
-"""Release 0.3 as its users have it, put together from what `make released` has built."""
+"""Release 0.4 as its users have it, put together from what `make released` has built."""
 
 import shutil
 from pathlib import Path
@@ -9,9 +9,12 @@ from harness import BIN
 from released import RELEASED_BIN, RELEASED_SOURCE, RELEASED_VERSION
 
 
+def current_version() -> str:
+    return built("*-image.tar").name.split("-")[1]
+
+
 def current_package() -> Path:
-    version = built("*-image.tar").name.split("-")[1]
-    (package,) = BIN.parent.glob(f"poolkv_{version}_*.deb")
+    (package,) = BIN.parent.glob(f"poolkv_{current_version()}_*.deb")
     return package
 
 

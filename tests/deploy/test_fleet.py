@@ -436,7 +436,7 @@ def test_masters_that_have_all_lost_their_volumes_wait_until_the_fleet_is_founde
     fleet.pass_values()
 
 
-def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
+def test_a_fleet_of_the_last_release_is_upgraded_and_taken_back(
     fleet: Fleet, tmp_path: Path
 ) -> None:
     def old_pods() -> list[Pod]:
@@ -460,13 +460,6 @@ def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
         fleet.follow("Upgrade")
         assert "No upgrade is under way" in fleet.masters()[0].exec("poolkv", "upgrade", "finish")
 
-    fleet.api.helm("rollback", "poolkv", NAMESPACE)  # Too late.
-    for refusal in ("reads only format 10 to 12", "this program is too old"):
-        wait_until(
-            lambda text=refusal: any(text in pod.log.read_text() for pod in old_pods()), refusal
-        )
-    assert [pod.ready for pod in old_pods()] == [False, False]
-    fleet.follow("Upgrade")
     fleet.pass_values()
     assert not old_pods()
 

@@ -4,20 +4,26 @@ import signal
 from contextlib import ExitStack
 from pathlib import Path
 
-from last_release import current_package, install
+from last_release import current_package, current_version, install
 
 from containers import Container, Image, Sandbox, built
 from harness import PATIENCE
 from nodes import Network
+from released import RELEASED_VERSION
 
 MASTERS = {f"m{index}": f"127.0.0.1:710{index}" for index in range(3)}
 OWNERS = {f"o{index}": f"127.0.0.1:720{index}" for index in range(3)}
 LISTING = ",".join(f"{name}={address}" for name, address in MASTERS.items())
+HTTP_PORTS = {name: str(9100 + index) for index, name in enumerate(MASTERS | OWNERS)}
+READS_METRICS = (
+    r'exec 3<>"/dev/tcp/127.0.0.1/$0"; printf "GET /metrics HTTP/1.1\r\n\r\n" >&3; cat <&3'
+)
 
 
 def command_of(name: str) -> list[str]:
     role = "master" if name in MASTERS else "owner"
-    command = [f"poolkv-{role}", f"--name={name}", f"--masters={LISTING}", "--http=127.0.0.1:0"]
+    command = [f"poolkv-{role}", f"--name={name}", f"--masters={LISTING}"]
+    command += [f"--http=127.0.0.1:{HTTP_PORTS[name]}"]
     command += [f"--listen={(MASTERS | OWNERS)[name]}", f"--credentials=/srv/fleet/{role}"]
     if name in MASTERS:
         return [*command, f"--data-dir=/srv/{name}"]
@@ -37,9 +43,9 @@ def test_the_package_upgrades_a_running_fleet_and_takes_it_back(
         daemons[name] = Container(machine, command_of(name), tmp_path / name / "log")
         at_end.callback(daemons[name].signal, signal.SIGKILL)
 
-    def check_masters_speak(number: int) -> None:
-        status = machine.run("poolkv", "upgrade", "status")
-        assert f"Masters that speak format {number} (3)" in status
+    def check_daemons_run(version: str) -> None:
+        for port in HTTP_PORTS.values():
+            assert f'version="{version}"' in machine.run("bash", "-c", READS_METRICS, port)
 
     def restart_in_turn() -> None:
         for name in [*daemons]:
@@ -62,14 +68,14 @@ def test_the_package_upgrades_a_running_fleet_and_takes_it_back(
 
         assert "one at a time" in install(current_package(), image)
         assert (image.root / "usr/share/doc/poolkv/operating/upgrades.md").exists()
-        check_masters_speak(12)
+        check_daemons_run(RELEASED_VERSION)
         restart_in_turn()
-        check_masters_speak(13)
+        check_daemons_run(current_version())
 
         install(old_package, image)
         restart_in_turn()
         install(current_package(), image)
-        check_masters_speak(12)
+        check_daemons_run(RELEASED_VERSION)
         restart_in_turn()
         assert "No upgrade is under way" in machine.run("poolkv", "upgrade", "finish")
         restart_in_turn()

@@ -645,7 +645,6 @@ SCENARIOS = {
     "procedures": operated(operate(*procedures.PROCEDURES, procedures.recover_without_owners)),
     "credentials": operated(operate(procedures.change_credentials)),
     "upgrade": Scenario(operate(*upgrades.STEPS), Shape(owners=4, released=True), BOTH_CLIENTS),
-    # Only plain links are lent while an upgrade is under way.
     "plain-upgrade": Scenario(
         operate(*upgrades.STEPS), replace(PLAIN, owners=4, released=True), BOTH_CLIENTS
     ),

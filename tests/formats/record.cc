@@ -61,7 +61,6 @@ void record(Format format) {
   }
   if (format >= Format::k13) {
     recorder.record<owner::StoredTail>("owner::StoredTail");
-    recorder.record<owner::StoredRunNotes>("owner::StoredRunNotes");
     recorder.record<protocol::AskMirror>("protocol::AskMirror");
   }
 }

@@ -13,7 +13,7 @@ constexpr size_t kPinsAdded = 3;
 
 // Only a pin outlasts a move to an owner that cannot write it. In format 12 only a pin outlasts
 // any.
-void Simulation::cut_the_power_amid_moves(Format format) {
+void Simulation::cut_the_power_amid_moves() {
   const std::vector<Digest> pins(keys_.cold.begin(), keys_.cold.begin() + kPinsAdded);
   put_in_turn(pins, /*pin=*/true);
   await_known_disks();
@@ -24,19 +24,15 @@ void Simulation::cut_the_power_amid_moves(Format format) {
   const bool can_all_write =
       !are_writes_held && has_roomy_disks_ && std::ranges::all_of(owners_, has_sound_disk);
   std::map<WriteId, Durable> floors = durable_values();
-  std::erase_if(floors, [&](const auto& floor) {
-    return !floor.second.is_pinned && !(can_all_write && format >= Format::k13);
-  });
-  for (auto& [value, floor] : floors) {
-    floor.disks = format >= Format::k13 ? floor.disks : 1;
-  }
+  std::erase_if(floors,
+                [&](const auto& floor) { return !floor.second.is_pinned && !can_all_write; });
   oracle_.forbid_losses(values_of(floors));
 
   begin_moves(are_writes_held);
   for (const Duration end = world_.now() + world_.between(100ms, are_writes_held ? 8s : 3s);
        world_.now() < end; world_.run_for(world_.between(1ms, 100ms))) {
     require_durable(floors);
-    if (format >= Format::k13 && world_.chance(0.05)) {
+    if (world_.chance(0.05)) {
       disturb_moves();
     }
   }

@@ -348,6 +348,7 @@ Time MasterProcess::poll() {
 }
 
 Time MasterProcess::poll_consensus(Time now) {
+  master_->set_may_have_older_daemons(hears_older_daemons_);
   node_->poll(now);
   master_->flush();
   interleave();

@@ -27,6 +27,7 @@ class MasterProcess : public Process,
   void swamp(int batches) { batches_to_swamp_ = batches; }
   // From now on the link threads take time, this much for a lookup between them all.
   void set_lookup_cost(Duration cost) { lookup_cost_ = cost; }
+  void hear_older_daemons(bool are_heard) { hears_older_daemons_ = are_heard; }
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   bool is_retired() const { return is_running() && node_->status(clock()).is_retired; }
   consensus::NodeStatus node_status() const { return node_->status(clock()); }  // As it logs.
@@ -90,6 +91,7 @@ class MasterProcess : public Process,
   bool is_disk_stalled_ = false;
   bool is_syncing_ = false;
   bool is_stopping_ = false;
+  bool hears_older_daemons_ = false;
   int batches_to_swamp_ = 0;
   Duration lookup_cost_{};
   std::map<LinkId, std::vector<Bytes>> unread_;  // Only while messages have a cost.

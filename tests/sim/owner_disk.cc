@@ -40,7 +40,6 @@ std::vector<const OwnerDrive*> OwnerDisk::in_use() const {
   const protocol::DiskReport disk = *owner_.core().report(owner_.clock()).disk;
   std::vector<const OwnerDrive*> used;
   for (size_t place = 0; place < listed_.size(); ++place) {
-    // One among several may be opening until an upgrade is finished.
     const protocol::DiskState state =
         listed_.size() > 1 ? disk.drives->at(place).state : disk.state;
     if (state != kUnusable && (state != kOpening || listed_.size() == 1)) {

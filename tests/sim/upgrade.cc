@@ -1,51 +1,50 @@
-// The usual run, in a fleet whose format rises amid the faults.
+// The usual run, after the masters have raised the format of a fleet that has stopped.
 #include "sim/simulation.h"
 
 namespace poolkv::sim {
 
 const World& Simulation::run_with_upgrade() {
-  if (has_roomy_disks_ && world_.chance(0.5)) {
-    await([this] { return what_is_unhealed(); });
-    cut_the_power_amid_moves(oracle_.format());
-  }
-  world_.after(world_.between(500ms, 6s), [this] { finish_upgrade(); });
-  run();
-  await([this] { return what_lacks_the_newest_format(); });
-  return world_;
-}
+  hear_older_daemons(true);
+  world_.run_for(world_.between(500ms, 3s));
+  world_.require(!has_any_master_risen(), "a format has risen while older daemons were heard");
 
-// Only until one master's disk has it, whatever becomes of that entry. The rest is up to the fleet.
-void Simulation::finish_upgrade() {
-  const auto has_it = [](MasterProcess* master) {
-    return master->is_running() && master->status().formats->fleet == kNewestFormat;
-  };
+  // Only the root's leader ceases to hear them, and what it makes of that may reach no other disk.
+  for (MasterProcess* leader : members()) {
+    if (leader->is_running() && leader->status().leads_root) {
+      leader->hear_older_daemons(false);
+      world_.run_for(world_.between(0ms, 100ms));
+      for (const MasterProcess* other : members()) {
+        network_.cut_both_ways(*leader, *other);
+      }
+      break;
+    }
+  }
   const auto lets_nodes_go_back = [](MasterProcess* master) {
     const auto status = master->is_running() ? master->status() : protocol::MasterStatus{};
     return status.leads_root && status.formats->fleet < kNewestFormat &&
            !*status.formats->is_finishing;
   };
-  if (std::ranges::none_of(members(), has_it)) {
-    world_.log("the upgrade is to be finished");
-    operator_.order(protocol::Action::kFinishUpgrade, "");
-    if (world_.chance(0.3)) {
-      world_.after(1us, [this] { nemesis_.strand_roots_leader(); });
-    }
-  } else {
-    world_.require(std::ranges::none_of(members(), lets_nodes_go_back),
-                   "a master's format has risen, and the root's leader knows of no `finish`");
+  for (const Duration end = world_.now() + 3s; world_.now() < end; world_.run_for(100ms)) {
+    world_.require(!has_any_master_risen() || std::ranges::none_of(members(), lets_nodes_go_back),
+                   "a master's format has risen, and the root's leader knows of no decision");
   }
-  world_.after(world_.between(100ms, 1s), [this] { finish_upgrade(); });
+
+  network_.heal();
+  hear_older_daemons(false);
+  await([this] { return what_lacks_the_newest_format(); });
+  return run();
 }
 
-// So what it makes of the order reaches no other disk.
-void Nemesis::strand_roots_leader() {
-  for (MasterProcess* leader : cluster_.masters) {
-    if (mean_gap_ && leader->is_running() && leader->status().leads_root) {
-      strand(*leader);
-      undo_later("the order to finish meets a stranded leader",
-                 [this] { cluster_.network.heal(); });
-    }
+void Simulation::hear_older_daemons(bool are_heard) {
+  for (MasterProcess& master : masters_) {
+    master.hear_older_daemons(are_heard);
   }
+}
+
+bool Simulation::has_any_master_risen() {
+  return std::ranges::any_of(members(), [](MasterProcess* master) {
+    return master->is_running() && master->status().formats->fleet == kNewestFormat;
+  });
 }
 
 std::string Simulation::what_lacks_the_newest_format() {

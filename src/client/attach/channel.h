@@ -102,8 +102,6 @@ class Channel {
   void send_abandoned();  // Slots and requests.
   bool has_periodic_tasks() const;
 
-  // A request that this format lacks must not be started: the owner is of an earlier release.
-  Format format() const { return format_; }
   int socket() const { return socket_.get(); }
   void close();  // Ends every wait.
   bool is_closed() const { return closed_; }

@@ -141,7 +141,7 @@ Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_by
     }
   }
   if (mappings.size() == annex) {  // It would have come with the last segment.
-    return Error{ErrorCode::kSystem, "the owner is older than release 0.3; upgrade it"};
+    return Error{ErrorCode::kSystem, "the owner is older than release 0.4; upgrade it"};
   }
   return mappings;
 }

@@ -21,14 +21,6 @@ class Outbox {
     }
   }
 
-  // For a message that its receiver can do without, if that is of an older release.
-  template <class Message>
-  void send_if_spoken(LinkId link, const Message& message) {
-    if (addresses_.contains(link) && address(link).format >= Message::kSince) {
-      send(link, message);
-    }
-  }
-
  private:
   absl::flat_hash_map<LinkId, Address> addresses_;
 };

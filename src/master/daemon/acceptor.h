@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "master/daemon/older_daemons.h"
 #include "net/links/links.h"
 
 namespace poolkv::master {
@@ -13,18 +14,22 @@ class Acceptor final : net::LinkEvents {
   using Homes = std::function<net::Links&(const net::Peer&)>;  // Called on this thread.
 
   Acceptor(const std::string& name, Format oldest, const net::Credentials& credentials, Fd socket,
-           Homes homes);
+           OlderDaemons& older_daemons, Homes homes);
   ~Acceptor() override { loop_.stop(); }
 
   void require_format(Format oldest) { links_.require_format(oldest); }  // Any thread.
 
  private:
+  Result<> vet(net::Role role, FormatRange offered) override {
+    return older_daemons_.vet(role, offered, Clock::now());
+  }
   net::Links* home_for(const net::Peer& peer) override { return &homes_(peer); }
   // No link stays long enough for these.
   void on_link_up(LinkId /*link*/, const net::Peer& /*peer*/) override {}
   bool on_frame(LinkId /*link*/, ByteSpan /*payload*/) override { return false; }
   void on_link_down(LinkId /*link*/) override {}
 
+  OlderDaemons& older_daemons_;
   const Homes homes_;
   net::EventLoop loop_;
   net::Links links_;

@@ -56,7 +56,8 @@ Result<Format> agree_on_format(FormatRange ours, FormatRange theirs) {
   if (theirs.newest < ours.oldest) {
     return Error{ErrorCode::kRefused,
                  "its program is too old: it speaks format " + to_string(theirs.newest) +
-                     " at most, and this fleet needs " + to_string(ours.oldest) + "; upgrade it"};
+                     " at most, and this fleet needs " + to_string(ours.oldest) + "; upgrade it. " +
+                     kWayUpFromOlderFormat};
   }
   return Error{ErrorCode::kRefused, "this program is too old: it speaks format " +
                                         to_string(ours.newest) + " at most, and the fleet needs " +

@@ -31,6 +31,9 @@ class LinkEvents {
  public:
   virtual ~LinkEvents() = default;
 
+  // A peer has proved its role, and offers these formats. An error refuses it.
+  virtual Result<> vet(Role /*role*/, FormatRange /*offered*/) { return {}; }
+
   // If a peer that has greeted is given another home, its link moves there with its id, and only
   // that one's events hear of it.
   virtual Links* home_for(const Peer& /*peer*/) { return nullptr; }

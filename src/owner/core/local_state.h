@@ -25,8 +25,7 @@ struct LocalState {
 
   // Whether it must not be read or moved yet, since its copies are still to be compared.
   bool withholds(const protocol::Value& value) const {
-    return value.lacks_second_crc() && format >= Format::k13 &&
-           enforced(Safeguard::kWithholdOldValues);
+    return value.lacks_second_crc() && enforced(Safeguard::kWithholdOldValues);
   }
   GroupId shard_of(const Digest& key) const { return poolkv::shard_of(key, settings.shards); }
 };

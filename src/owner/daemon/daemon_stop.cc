@@ -70,9 +70,7 @@ void Daemon::stop_when_ready_for_restart() {
   }
   if (!has_announced_restart_) {
     spdlog::warn("a restart cannot keep this pool, since {}",
-                 is_pool_kept_ ? "`poolkv upgrade finish` is still to come, or this owner has not "
-                                 "joined"
-                               : "no keeper holds it");
+                 is_pool_kept_ ? "this owner has not joined" : "no keeper holds it");
     begin_drain();
   }
 }

@@ -11,7 +11,7 @@
 namespace poolkv::owner {
 namespace {
 
-// In format 10, since the program that is started may be of either release.
+// In format 10, since the program that is started may be of another release.
 constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
 constexpr const char* kOutlived = "POOLKV_OUTLIVED_FLEET";
 

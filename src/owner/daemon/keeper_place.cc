@@ -35,36 +35,19 @@ bool may_be_kept_at(const KeeperPlace& former, const Successor& successor) {
 }
 
 // The id is not enough, since a disk passes it on to a new pool while the old one may be kept.
-bool has_pool_of(const protocol::Member& predecessor, bool is_noted, const Successor& successor) {
+bool has_pool_of(const protocol::Member& predecessor, const Successor& successor) {
   const Incarnation last = successor.joined_as;
-  const bool was_its_run =
-      last >= predecessor.incarnation || std::ranges::count(predecessor.pool->awaited, last) > 0;
-  return successor.old_pool == predecessor.pool->last_id &&
-         (last == Incarnation{} ? !is_noted : was_its_run);
+  const bool was_its_run = last == Incarnation{} || last >= predecessor.incarnation ||
+                           std::ranges::count(predecessor.pool->awaited, last) > 0;
+  return successor.old_pool == predecessor.pool->last_id && was_its_run;
 }
 
-// Only a keeper lets a run announce a restart, or keep a pool without a disk. Even a dead one
-// leaves its socket.
-bool lacks_keeper_of(const protocol::KeptPool& pool, const Successor& successor) {
-  std::error_code counts_as_absent;
-  return pool.id != PoolId{} && (pool.is_restarting || !successor.has_disk) &&
-         !fs::is_socket(successor.keeper, counts_as_absent);
-}
-
-bool may_be_at_unknown_place(const protocol::Member& predecessor, const RunNote* note,
-                             const Successor& successor) {
+// The root has no keeper on record for a run before format 13, or for one that has yet to report.
+bool may_be_at_unknown_place(const protocol::Member& predecessor, const Successor& successor) {
   const protocol::KeptPool& pool = *predecessor.pool;
   // From format 13, a run that has ever had a keeper reports its place together with the id.
   const PoolId id = *predecessor.identity.kernel != 0 ? pool.id : pool.last_id;
-  const bool is_noted = note != nullptr && note->nonce == predecessor.identity.nonce;
-  if (id == PoolId{} || successor.has_searched_host ||
-      has_pool_of(predecessor, is_noted, successor)) {
-    return false;
-  }
-  if (note == nullptr || (!is_noted && lacks_keeper_of(pool, successor))) {
-    return true;
-  }
-  return !is_other_boot(note->kernel, successor) && may_be_kept_at(note->keeper, successor);
+  return id != PoolId{} && !has_pool_of(predecessor, successor);
 }
 
 }  // namespace
@@ -81,8 +64,7 @@ std::string word_of_loss(const Successor& successor, Incarnation predecessor) {
   return successor.socket + ".gone-" + std::to_string(raw(predecessor));
 }
 
-bool may_be_kept_elsewhere(const protocol::Member& predecessor, const RunNote* note,
-                           const Successor& successor) {
+bool may_be_kept_elsewhere(const protocol::Member& predecessor, const Successor& successor) {
   const protocol::KeptPool& pool = *predecessor.pool;
   // Release 0.2 tells only its disk. A restart closes that too.
   const bool has_shut_down =
@@ -94,7 +76,7 @@ bool may_be_kept_elsewhere(const protocol::Member& predecessor, const RunNote* n
     return false;
   }
   return pool.keeper->is_known ? may_be_kept_at(*pool.keeper, successor)
-                               : may_be_at_unknown_place(predecessor, note, successor);
+                               : may_be_at_unknown_place(predecessor, successor);
 }
 
 }  // namespace poolkv::owner

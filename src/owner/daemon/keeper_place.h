@@ -2,7 +2,6 @@
 // root admits the run only once the pool has no last copies. See journal/finding-a-left-pool.md.
 #pragma once
 
-#include "owner/disk/witness_files.h"
 #include "protocol/fleet.h"
 
 namespace poolkv::owner {
@@ -17,16 +16,12 @@ struct Successor {
   protocol::PoolId old_pool{};   // If that keeper gave it one with which some run had joined.
   Incarnation joined_as{};       // The last such run, unless all were of release 0.3 or earlier.
   Incarnation closed_disk_as{};  // The run that has closed its disk, if any.
-  bool has_disk = false;
-  bool has_searched_host = false;  // It sees every keeper, and no other has a pool of its name.
 };
 
 // The file by which an operator says that no keeper holds this run's pool.
 std::string word_of_loss(const Successor& successor, Incarnation predecessor);
 
-// Whether a keeper that the successor has not asked may still hold the predecessor's pool. The note
-// is the predecessor's own, or what is inferred of release 0.3's last run at this socket, or null.
-bool may_be_kept_elsewhere(const protocol::Member& predecessor, const RunNote* note,
-                           const Successor& successor);
+// Whether a keeper that the successor has not asked may still hold the predecessor's pool.
+bool may_be_kept_elsewhere(const protocol::Member& predecessor, const Successor& successor);
 
 }  // namespace poolkv::owner

@@ -6,7 +6,6 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "owner/daemon/left_pools.h"
 #include "owner/space/space.h"
 #include "pool/handover.h"
 #include "protocol/timing.h"
@@ -92,15 +91,6 @@ std::optional<PoolNote> pool_note_in(const keeper::Deposit& deposit) {
   return parcel != deposit.parcels().end() ? decode<PoolNote>(parcel->second.note) : std::nullopt;
 }
 
-Result<bool> keeps_pool_of(const std::string& keeper, const std::string& name) {
-  const Result<keeper::Deposit> deposit = keeper::Deposit::open(keeper);
-  if (!deposit) {
-    return deposit.error();
-  }
-  const std::optional<PoolNote> note = pool_note_in(*deposit);
-  return note && note->owner == name;
-}
-
 }  // namespace
 
 KeptPool::KeptPool(keeper::Deposit deposit, const Options& options)
@@ -131,14 +121,8 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_
   if (Result<> made = trusted ? kept->take_over(options) : kept->create(options); !made) {
     return made.error();
   }
-  kept->last_words().owner = hash_of_name(kept->name_);
-  kept->may_replace_left_pool_ = !options.fresh && kept->table_.fleet() == protocol::FleetId{};
-  kept->successor_ = {.kernel = kernel,
-                      .socket = options.socket,
-                      .keeper = kept->deposit_.path(),
-                      .has_disk = !options.disk.empty()};
-  kept->old_pools_fleet_ = kept->table_.fleet();
-  if (kept->old_pools_fleet_ != protocol::FleetId{}) {
+  kept->successor_ = {.kernel = kernel, .socket = options.socket, .keeper = kept->deposit_.path()};
+  if (kept->table_.fleet() != protocol::FleetId{}) {
     kept->successor_.old_pool = protocol::PoolId{kept->table_.id()};
     kept->successor_.joined_as = kept->last_words().joined_as;
   }
@@ -343,37 +327,8 @@ bool KeptPool::is_kept() const {
   return last_words().receipt != 0 && std::filesystem::is_socket(deposit_.path(), counts_as_absent);
 }
 
-Result<> KeptPool::check_for_left_pool(protocol::FleetId fleet) {
-  if (fleet == protocol::FleetId{} || !std::exchange(may_replace_left_pool_, false)) {
-    return {};
-  }
-  for (const LeftPool& left : find_left_pools(fleet, name_)) {
-    std::error_code is_absent;
-    if (std::filesystem::equivalent(left.way_to_keeper, deposit_.path(), is_absent)) {
-      continue;  // This run has dropped that pool, and its keeper has yet to hear.
-    }
-    const Result<bool> is_own = left.is_named ? true : keeps_pool_of(left.way_to_keeper, name_);
-    if (is_own && *is_own) {
-      return refusal("is with the keeper at " + left.keeper, "--keeper " + left.keeper);
-    }
-    // A keeper does not answer if its own owner has come back meanwhile.
-    if (!is_own &&
-        std::ranges::count(find_left_pools(fleet, name_), left.keeper, &LeftPool::keeper) > 0) {
-      return is_own.error();
-    }
-  }
-  return {};
-}
-
-bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor, const RunNote* note) {
-  if (is_fresh_ || !may_be_kept_elsewhere(predecessor, note, successor_)) {
-    return false;
-  }
-  // With a new pool, `check_for_left_pool` has searched.
-  successor_.has_searched_host =
-      sees_every_keeper() && (successor_.old_pool == protocol::PoolId{} ||
-                              find_left_pools(old_pools_fleet_, name_).empty());
-  return may_be_kept_elsewhere(predecessor, note, successor_);
+bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor) const {
+  return !is_fresh_ && may_be_kept_elsewhere(predecessor, successor_);
 }
 
 void KeptPool::note_disk(const DiskLabel& label) {

@@ -36,12 +36,9 @@ class KeptPool {
   bool is_kept() const;  // By a keeper that a successor could find.
   const protocol::KeeperPlace& place() const { return place_; }  // Of its latest keeper.
 
-  // Call it until the owner has joined, with the fleet that it has chosen, if any. It fails if this
-  // pool is new, and would replace one that a keeper in sight of this run holds.
-  Result<> check_for_left_pool(protocol::FleetId fleet);
-  // Whether a keeper out of its sight might hold one. These three are for any thread with the
-  // core's lock.
-  bool may_leave_pool_of(const protocol::Member& predecessor, const RunNote* note);
+  // Whether another keeper might hold the predecessor's pool. These three are for any thread with
+  // the core's lock.
+  bool may_leave_pool_of(const protocol::Member& predecessor) const;
   void note_disk(const DiskLabel& label);
   void note_joined(Incarnation incarnation);
   const Successor& successor() const { return successor_; }
@@ -78,10 +75,8 @@ class KeptPool {
   Time former_hits_end_;
   Time former_transfers_end_;
   Successor successor_;
-  protocol::FleetId old_pools_fleet_{};
   protocol::KeeperPlace place_{.is_known = true};
   bool had_keeper_ = false;
-  bool may_replace_left_pool_ = false;
 };
 
 }  // namespace poolkv::owner

@@ -44,7 +44,6 @@ std::vector<fs::path> choose_state_folders(const Options& options, const fs::pat
   const fs::path note = socket.string() + ".state";
   const fs::path noted = fs::read_symlink(note, only_a_note);
   if (const fs::path given = given_state_folder(options); !given.empty()) {
-    // Its age tells RunNotes how long this folder has been in use.
     if (const fs::path target = fs::absolute(given, only_a_note); target != noted) {
       fs::remove(note, only_a_note);
       fs::create_symlink(target, note, only_a_note);

@@ -17,12 +17,11 @@ class TableFile {
     std::atomic<bool> index_is_void;  // No former index gives hits any more.
     SlideProgress slide;
     std::atomic<uint64_t> joined_through;  // A hash of the --masters of the last run that joined.
-    std::atomic<uint64_t> owner;           // See hash_of_name.
+    std::atomic<uint64_t> unused;          // Only release 0.4 fills it.
     std::atomic<Incarnation> joined_as;    // Release 0.3 leaves it as it is.
   };
 
   static constexpr uint64_t kLastWordsBytes = 4 * kKiB;  // The table follows them.
-  static constexpr std::string_view kPathInProc = "/memfd:poolkv-table ";  // How it begins.
 
   static Result<TableFile> create(uint64_t pool_bytes);
   // Makes it large enough for such a pool.

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from harness import MIB, PATIENCE, ROOT, Cluster, Node, metric, payload, read, running, wait_until
-from released import RELEASE_0_3
+from released import RELEASE_0_4
 
 Start = Callable[..., Cluster]
 
@@ -39,7 +39,7 @@ if os.fork() == 0:
 
 def run_worker(script: str, owner: Node, client: str = "newest") -> Any:
     command = sys.executable, "-c", script, owner.socket
-    package = {"PYTHONPATH": str(RELEASE_0_3 / "python")} if client == "0.3" else {}
+    package = {"PYTHONPATH": str(RELEASE_0_4 / "python")} if client == "0.4" else {}
     return running(*command, stdin=PIPE, stdout=PIPE, cwd=ROOT / "tests", env=os.environ | package)
 
 
@@ -50,7 +50,7 @@ def restart(owner: Node) -> None:
     wait_until(owner.is_ready, "it is back")
 
 
-@pytest.mark.parametrize("client", ["0.3", "newest"])
+@pytest.mark.parametrize("client", ["0.4", "newest"])
 @pytest.mark.parametrize("case", ["plain", "with a child", "after a restart"])
 def test_exec_ends_a_workers_views_and_slots(start_cluster: Start, case: str, client: str) -> None:
     owner = start_cluster(masters=1, owners=2).owners[0]

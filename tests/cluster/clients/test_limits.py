@@ -105,7 +105,7 @@ def test_nor_are_those_of_an_older_client(start_cluster):
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=1024)
     _idle = [cluster.connect(0) for _ in range(129)]
     command = sys.executable, "-c", MANY_CALLS, cluster.owners[0].socket
-    with running(*command, stdin=PIPE, stdout=PIPE, env=with_client("0.3")) as older:
+    with running(*command, stdin=PIPE, stdout=PIPE, env=with_client("0.4")) as older:
         assert older.stdout.readline() == "attached\n"
         with cluster.owners[0].paused():
             print(file=older.stdin, flush=True)

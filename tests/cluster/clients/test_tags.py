@@ -50,7 +50,7 @@ def test_the_tool_and_an_old_client_take_a_tagged_key_for_the_same(
 ) -> None:
     key, socket = store.chain_keys(chain)[-1], cluster.owners[1].socket
     store.put(key, b"new", timeout=PATIENCE)
-    old = with_client("0.3")
+    old = with_client("0.4")
     subprocess.run([sys.executable, "-c", OLD_WORKER, socket, key.decode()], env=old, check=True)
     assert read(store, key) == b"old"
     output_of("poolkv", "delete", key.decode(), "--socket", socket)

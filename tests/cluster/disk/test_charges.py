@@ -1,19 +1,20 @@
 """Each copy has its room on the disk before it is taken, whether it is written or not."""
 
+import json
 import os
 import signal
 
 import pytest
 from disk_shim import DiskShim
+from old_fleets import old_tool, put_on_old_disks, put_with_client, upgrade_by_a_stop
 
 import poolkv
-from harness import BIN, KIB, MIB, Cluster, metric, payload, put_eventually, wait_until
+from harness import KIB, MIB, Cluster, metric, payload, put_eventually, wait_until
 from reboots import (
     Start,
     boot,
     contents,
     cut_power,
-    put_on_disks,
     roll,
     shut_down,
     start_with_disks,
@@ -121,15 +122,18 @@ def test_a_disk_that_release_0_3_has_overcharged_evicts_until_it_is_not(
         masters=1, owners=2, pool_mib=32, flags=flags, programs=RELEASE_0_3 / "bin"
     )
     written = {f"written {number}": payload(number, BLOCK) for number in range(250)}
-    put_on_disks(fleet, written.items())
+    put_on_old_disks("0.3", fleet, written)
     for owner in fleet.owners:
         owner.argv = [*owner.argv, "--disk-write-limit", "1B"]
     roll(fleet, RELEASE_0_3 / "bin")
-    unwritten = put_blocks(fleet, "unwritten", 80)
+    unwritten = {f"unwritten {number}": payload(-number, BLOCK) for number in range(80)}
+    put_with_client("0.3", fleet.owners[0], unwritten)
     values = written | unwritten
-    assert len(present(fleet, values)) > 70 * MIB // BLOCK
+    status = json.loads(old_tool("0.3", fleet, "status", "--json"))
+    assert status["values"] > 70 * MIB // BLOCK
 
-    roll(fleet, BIN)
+    upgrade_by_a_stop(fleet)
+    fleet.tool("wait")
     wait_until(lambda: len(present(fleet, values)) <= 63 * MIB // BLOCK, "it has evicted enough")
     kept = present(fleet, values)
     assert len(kept) >= 56 * MIB // BLOCK

@@ -2,11 +2,12 @@
 
 import os
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from old_fleets import put_with_client
+from old_fleets import put_with_client, say_that_its_pool_is_gone
 
 import poolkv
 from harness import (
@@ -97,10 +98,11 @@ def pin_old_values(fleet: Cluster) -> None:
     wait_until(lambda: metric(fleet.owners[0], "disk_copies") == len(OLD), "they are written")
 
 
-def black_out(fleet: Cluster) -> None:
+def black_out(fleet: Cluster, after_boot: Callable[[], None] = lambda: None) -> None:
     time.sleep(2.5)  # A power cut may take the last second.
     cut_power(fleet, fleet.owners + fleet.masters)
     boot(fleet.masters + fleet.owners)
+    after_boot()
     wait_until(fleet.masters[0].is_ready, "the master serves")
     wait_until(
         lambda: any(owner["awaits_order"] for owner in fleet.status()["owners"]),
@@ -160,7 +162,7 @@ def test_pins_of_release_0_2_keep_their_room(start_cluster: Start, pinned_later:
         wait_until(lambda: metric(fleet.owners[0], "disk_copies") == len(OLD), "they are written")
     for node in fleet.masters + fleet.owners:
         use_programs(node, BIN)
-    black_out(fleet)
+    black_out(fleet, lambda: say_that_its_pool_is_gone(fleet.owners[0]))
     store = fleet.connect(0)
     put_eventually(store, "first", b"value")
     pin_what_fits(store, 20, patience=2)
@@ -170,7 +172,6 @@ def test_pins_of_release_0_2_keep_their_room(start_cluster: Start, pinned_later:
 
 @pytest.mark.parametrize("upgraded", ["masters", "owners"])
 def test_pins_keep_their_room_amid_an_upgrade(start_cluster: Start, upgraded: str) -> None:
-    """A leader of release 0.3 tells nothing of what is owed, and such an heir cannot be told."""
     fleet = start_with_one_copy(start_cluster, programs=RELEASED_BIN)
     pin_old_values(fleet)
     for node in getattr(fleet, upgraded):

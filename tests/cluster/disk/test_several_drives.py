@@ -5,10 +5,11 @@ from pathlib import Path
 
 import pytest
 from disk_shim import DiskShim
+from old_fleets import put_on_old_disks, upgrade_by_a_stop
 
-from harness import BIN, KIB, Cluster, Node, complaint, metric, payload, wait_until
-from reboots import Start, boot, contents, cut_power, put_on_disks, roll, shut_down
-from released import RELEASE_0_3, use_programs
+from harness import KIB, Cluster, Node, complaint, metric, payload, wait_until
+from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down
+from released import RELEASE_0_3, RELEASED_BIN, use_programs
 
 BEYOND_MEMORY = {f"key {number}": payload(number, 512 * KIB) for number in range(42)}
 FEW = dict(list(BEYOND_MEMORY.items())[:9])
@@ -128,29 +129,25 @@ def test_one_that_is_listed_twice_by_a_link_is_refused(start_cluster: Start) -> 
 
 
 @pytest.mark.parametrize("goes_back", [False, True])
-def test_further_drives_wait_for_the_upgrades_end(start_cluster: Start, goes_back: bool) -> None:
+def test_a_drive_is_added_at_an_upgrade_from_0_3(start_cluster: Start, goes_back: bool) -> None:
+    """The old drive's label has no list. Release 0.4 opens what this one makes of both."""
     old, flags = RELEASE_0_3 / "bin", ("--shards", 2, "--disk", "16MiB")
     fleet = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32, flags=flags, programs=old)
     (owner,) = fleet.owners
     values = list(FEW.items())
-    put_on_disks(fleet, values[:3])
-    disk = owner.disk
-    list_drives(owner, [fleet.dir / "new", disk])
-    roll(fleet, BIN)
-    put_on_disks(fleet, values[3:6])
-    assert not metric(owner, f'drive_saved_bytes{{drive="{fleet.dir / "new"}"}}')
-    if not goes_back:
-        fleet.tool("upgrade", "finish")
-        await_working(fleet, 2)
-    put_on_disks(fleet, values[6:])
+    put_on_old_disks("0.3", fleet, dict(values[:3]))
+    list_drives(owner, [fleet.dir / "new", owner.disk])
+    upgrade_by_a_stop(fleet)
+    fleet.tool("wait")
+    await_working(fleet, 2)
+    put_on_disks(fleet, values[3:])
 
     shut_down([owner])
     cut_power(fleet, fleet.masters)
     nodes = [*fleet.keepers, *fleet.masters, owner]
     if goes_back:
-        list_drives(owner, [disk])
         for node in nodes:
-            use_programs(node, old)
+            use_programs(node, RELEASED_BIN)
     boot(nodes)
     fleet.tool("wait")
     assert contents(owner, FEW) == FEW

@@ -60,7 +60,7 @@ def restart(owner: Node) -> None:
     wait_until(owner.is_ready, "it is back")
 
 
-@pytest.mark.parametrize("client", ["0.3", "newest"])
+@pytest.mark.parametrize("client", ["0.4", "newest"])
 @pytest.mark.parametrize("case", ["plain", "restart", "restart before the death"])
 def test_a_dead_workers_device_writes_into_no_other_value(start_cluster, case, client):
     cluster = start_cluster(masters=1, owners=2)
@@ -104,7 +104,7 @@ input()
 """
 
 
-@pytest.mark.parametrize("client", ["0.3", "newest"])
+@pytest.mark.parametrize("client", ["0.4", "newest"])
 def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, client):
     (owner,) = start_cluster(masters=1, owners=1, replicas=1).owners
     command = sys.executable, "-c", WORKER_WITH_A_COPIED_SLOT, owner.socket
@@ -116,7 +116,7 @@ def test_a_dead_workers_copied_slot_is_free_as_soon_as_its_views(start_cluster, 
     wait_until(lambda: metric(owner, "passing_bytes") == 0, "the slot is free", 15)
 
 
-@pytest.mark.parametrize("client", ["0.3", "newest"])
+@pytest.mark.parametrize("client", ["0.4", "newest"])
 @pytest.mark.parametrize("case", ["plain", "restart"])
 def test_no_view_of_a_value_that_was_written_in_place_is_trusted(start_cluster, case, client):
     flags = ["--owner-flags=--trust-memory yes --scrub-rate 0"]

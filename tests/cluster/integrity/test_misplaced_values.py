@@ -96,7 +96,7 @@ def test_the_scrub_finds_it(start_cluster):
 def test_nor_is_it_taken_for_one_that_an_older_client_wrote(start_cluster, host):
     cluster = start_cluster(masters=1, owners=2, replicas=1, flags=NO_SCRUB)
     command = sys.executable, "-c", WRITER, cluster.owners[0].socket
-    run(command, input=RIGHT, env=with_client("0.3"), check=True)
+    run(command, input=RIGHT, env=with_client("0.4"), check=True)
     assert read(cluster.connect(0), "key") == RIGHT
     misplace(cluster)
     assert as_copy(cluster.connect(host)) is None
@@ -108,6 +108,6 @@ def test_an_older_client_gets_the_other_holders_copy(start_cluster, way):
     cluster.connect(0).put("key", RIGHT, timeout=PATIENCE)
     misplace(cluster)
     command = sys.executable, "-c", READER, cluster.owners[0].socket, way
-    done = run(command, stdout=PIPE, env=with_client("0.3"), check=True, timeout=PATIENCE)
+    done = run(command, stdout=PIPE, env=with_client("0.4"), check=True, timeout=PATIENCE)
     is_right = done.stdout == RIGHT
     assert is_right

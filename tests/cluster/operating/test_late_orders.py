@@ -12,13 +12,11 @@ import pytest
 
 import poolkv
 from harness import BIN, PATIENCE, put_eventually, read, running, wait_until
-from hosts import Hosts, masters_at
-from released import RELEASED_BIN
+from hosts import masters_at
 
 MASTERS = masters_at("a")
 BEHIND_THE_RELAY = "127.0.1.99:7100"
 NAME = "the-tenant"
-FINISH_HOLDS_FOR = 2  # Seconds.
 
 
 class LateLink:
@@ -54,7 +52,7 @@ class LateLink:
 
 
 @pytest.fixture
-def link(hosts, request):
+def link(hosts):
     link, over = LateLink(), threading.Event()
 
     async def serve() -> None:
@@ -62,7 +60,6 @@ def link(hosts, request):
         await asyncio.to_thread(over.wait)
         server.close()
 
-    hosts.formatter = getattr(request, "param", BIN) / "poolkv-master"
     hosts.format("a", MASTERS, "--shards", 3, "--replicas", 1)
     hosts.start_master("a", MASTERS, at=BEHIND_THE_RELAY)
     thread = threading.Thread(target=asyncio.run, args=[serve()])
@@ -133,26 +130,6 @@ def test_a_repeated_clear_ends_nothing_in_a_remade_namespace(hosts, link):
         put_eventually(store, "key", b"value", pin=True)
         link.release()
         assert read(store, "key") == b"value"
-
-
-@pytest.mark.parametrize("link", [RELEASED_BIN], indirect=True, ids=["in format 12"])
-def test_a_finish_that_arrives_long_after_its_tool_has_ended_does_nothing(
-    hosts: Hosts, link: LateLink
-) -> None:
-    def may_go_back() -> bool:
-        return "any node can go back" in hosts.tool(MASTERS, "upgrade", "status").stdout
-
-    start_owner(hosts, 0)
-    link.pattern = rb"(?s)\A.{8,16}\x06\x05\0\0"  # A frame that begins with this order.
-    with running(BIN / "poolkv", "upgrade", "finish", "--masters", MASTERS["a"]) as tool:
-        assert link.is_holding.wait(PATIENCE)
-        tool.send_signal(signal.SIGTERM)
-        assert tool.wait(PATIENCE) != 0
-    time.sleep(FINISH_HOLDS_FOR)
-    assert may_go_back()
-    link.release()
-    assert may_go_back()
-    order(hosts, "upgrade", "finish")
 
 
 def test_orders_that_overtake_each_other_all_succeed(hosts, link):

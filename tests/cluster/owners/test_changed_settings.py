@@ -1,6 +1,5 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
-import os
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -11,6 +10,7 @@ from socket import create_connection
 from uuid import uuid4
 
 import pytest
+from old_fleets import pin_with_client, say_that_its_pool_is_gone, start_as_new
 
 from harness import (
     BIN,
@@ -25,16 +25,15 @@ from harness import (
     running,
     wait_until,
 )
-from known_bugs import known_bug, promise
 from network import needs_root
-from reboots import Start, contents
-from released import RELEASED_BIN, use_programs
+from reboots import Start, await_call_for_order, contents, shut_down
+from released import RELEASED_BIN, RELEASES, use_programs
 
 PINS = {f"{number}": payload(number, 128 * KIB) for number in range(32)}
 
 
 left_by_either_release = pytest.mark.parametrize(
-    "fleet", [BIN, RELEASED_BIN], indirect=True, ids=["newest", "0.3"]
+    "fleet", [BIN, RELEASED_BIN], indirect=True, ids=["newest", "0.4"]
 )
 
 
@@ -116,15 +115,15 @@ def test_another_name_is_refused(fleet: Cluster) -> None:
 
 
 @left_by_either_release
-def test_a_socket_that_leaves_the_keeper_behind_is_refused(fleet: Cluster) -> None:
+def test_a_socket_that_leaves_the_keeper_behind_is_held_back(fleet: Cluster) -> None:
     restart_together(fleet, lambda owner: owner.argv_with("--socket", f"{owner.socket}2"))
-    check_refusals(fleet, "is with the keeper at")
+    check_waits(fleet, fleet.owners, "has the last copies of")
 
 
 @left_by_either_release
 def test_so_is_a_keeper_that_is_not_there(fleet: Cluster) -> None:
     restart_together(fleet, lambda owner: [*owner.argv, "--keeper", f"{owner.socket}.none"])
-    check_refusals(fleet, "is with the keeper at")
+    check_waits(fleet, fleet.owners, "has the last copies of")
 
 
 def elsewhere(fleet: Cluster, owner: Node) -> list[str]:
@@ -136,15 +135,16 @@ def elsewhere(fleet: Cluster, owner: Node) -> list[str]:
 def test_a_socket_in_another_folder_loses_nothing(fleet: Cluster) -> None:
     """Bug 977."""
     restart_together(fleet, partial(elsewhere, fleet))
-    check_refusals(fleet, "is with the keeper at")
+    check_waits(fleet, fleet.owners, "has the last copies of")
 
 
 @left_by_either_release
-def test_the_keeper_that_a_refusal_names_has_the_pool(fleet: Cluster) -> None:
+def test_the_keeper_that_the_log_names_has_the_pool(fleet: Cluster) -> None:
     restart_together(fleet, partial(elsewhere, fleet))
     for owner, keeper in zip(fleet.owners, fleet.keepers, strict=True):
-        assert owner.exit_status() == 2
-        assert f"--keeper {keeper.socket} " in owner.log()
+        advice = f"--keeper {keeper.socket} "
+        wait_until(lambda: advice in owner.log(), "it names the keeper")  # noqa: B023
+        owner.crash()
         owner.restart([*elsewhere(fleet, owner), "--keeper", keeper.socket])
     fleet.owners[0].socket = str(fleet.dir / "other" / fleet.owners[0].name)
     assert contents(fleet.owners[0], PINS) == PINS
@@ -193,12 +193,11 @@ def in_new_folders(fleet: Cluster, owner: Node) -> list[str]:
 
 @left_by_either_release
 def test_a_hidden_keeper_is_noticed_though_every_folder_is_new(
-    fleet: Cluster, container: list[str], request: pytest.FixtureRequest
+    fleet: Cluster, container: list[str]
 ) -> None:
-    """Bug 1040. Masters of 0.3 count no last copies, so there the owners do not ask."""
+    """Bug 1040."""
     restart_together(fleet, lambda owner: [*container, *in_new_folders(fleet, owner)])
-    is_counted = request.node.callspec.params["fleet"] == BIN
-    check_waits(fleet, fleet.owners, "has the last copies of" if is_counted else "cannot see")
+    check_waits(fleet, fleet.owners, "has the last copies of")
 
 
 def on_new_volume(owner: Node, spare: Path, first: str = "") -> list[str]:
@@ -246,35 +245,28 @@ def test_a_hidden_keeper_without_last_copies_keeps_no_owner_out(
     assert contents(fleet.owners[1], PINS) == PINS
 
 
-@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
-def test_a_hidden_keeper_of_the_last_release_is_noticed(
-    fleet: Cluster, container: list[str]
-) -> None:
-    owner = fleet.owners[0]
-    owner.crash()
-    owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
-    check_waits(fleet, [owner], "cannot see")
-
-
-@pytest.fixture(params=[BIN, RELEASED_BIN], ids=["newest", "0.3"])
-def upgrading(start_cluster: Start, request: pytest.FixtureRequest, tmp_path: Path) -> Cluster:
-    """Its masters are of 0.3. Its first owner has crashed, as either release."""
-    flags = ("--shards", 2, "--disk", "64MiB")
-    started = start_cluster(masters=1, owners=2, pool_mib=32, flags=flags, programs=RELEASED_BIN)
-    owner = started.owners[0]
+@pytest.fixture(params=["0.3", "0.4"])
+def upgrading(start_cluster: Start, request: pytest.FixtureRequest) -> Cluster:
+    """Its only owner has crashed as that release. In 0.3 the root has no keeper on record."""
+    programs, flags = RELEASES[request.param] / "bin", ("--shards", 2, "--disk", "64MiB")
+    started = start_cluster(
+        masters=1, owners=1, replicas=1, pool_mib=32, flags=flags, programs=programs
+    )
+    (owner,) = started.owners
     wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
-    owner.stop_for_restart()
-    use_programs(owner, request.param)
-    owner.argv += ["--state-dir", str(tmp_path / "state")]
+    pin_with_client(request.param, owner, PINS)
+    owner.stop_for_restart()  # This syncs the disk.
     owner.restart()
-    with owner.connect() as store:
-        for key, value in PINS.items():
-            put_eventually(store, key, value, pin=True)
+    wait_until(owner.is_ready, "it is back")
     owner.crash()
     owner.forget_log()
-    for each in started.owners:
-        use_programs(each, BIN)
+    use_programs(owner, BIN)
+    shut_down(started.masters)
+    start_as_new(started.masters)
     return started
+
+
+with_keeper_on_record = pytest.mark.parametrize("upgrading", ["0.4"], indirect=True)
 
 
 @contextmanager
@@ -308,14 +300,10 @@ def check_first_waits(fleet: Cluster, argv: list[str]) -> None:
     check_waits(fleet, [owner], "cannot see")
 
 
-@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
-def test_a_second_keeper_hides_no_first_during_an_upgrade(
-    fleet: Cluster, container: list[str]
-) -> None:
-    owner = fleet.owners[0]
+def test_a_second_keeper_hides_no_first(upgrading: Cluster, container: list[str]) -> None:
+    owner = upgrading.owners[0]
     with keeper_at(f"{owner.socket}2.keeper"):
-        owner.crash()
-        check_first_waits(fleet, [*container, *owner.argv_with("--socket", f"{owner.socket}2")])
+        check_first_waits(upgrading, [*container, *owner.argv_with("--socket", f"{owner.socket}2")])
 
 
 def test_nor_does_a_disk(upgrading: Cluster, container: list[str]) -> None:
@@ -329,23 +317,6 @@ def test_nor_a_second_keeper_for_the_same_socket(upgrading: Cluster, container: 
         check_first_waits(upgrading, [*container, *owner.argv, "--keeper", second])
 
 
-@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
-def test_nor_what_0_3_has_left_at_an_earlier_socket(fleet: Cluster, container: list[str]) -> None:
-    owner = fleet.owners[0]
-    owner.crash()
-    fleet.keepers[0].kill()
-    with keeper_at(f"{owner.socket}2.keeper"):
-        owner.restart([*owner.argv_with("--socket", f"{owner.socket}2"), "--fresh"])
-        wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
-        wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
-        owner.stop_for_restart()
-        owner.forget_log()
-        owner.restart([*container, *owner.argv])
-        wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
-        owner.kill()
-    assert f"--keeper {owner.socket}2.keeper " in owner.log()
-
-
 def test_nor_a_second_keeper_on_a_new_volume(
     upgrading: Cluster, container: list[str], tmp_path: Path
 ) -> None:
@@ -355,19 +326,19 @@ def test_nor_a_second_keeper_on_a_new_volume(
     check_waits(upgrading, [owner], "cannot see")
 
 
+@with_keeper_on_record
 def test_an_owner_joins_unattended_after_a_reboot(
     upgrading: Cluster, container: list[str], tmp_path: Path
 ) -> None:
-    """The socket's folder is new too, but the boot has another id, and began after the last run."""
+    """The socket's folder is new too, but the boot has another id."""
     owner = upgrading.owners[0]
     upgrading.keepers[0].kill()
-    for file in (tmp_path / "state").iterdir():
-        os.utime(file, (0, 0))
     (boot := tmp_path / "boot").write_text(f"{uuid4()}\n")
     argv = on_new_volume(owner, tmp_path, f"mount --bind {boot} /proc/sys/kernel/random/boot_id;")
     check_first_joins(upgrading, [*container, *argv])
 
 
+@with_keeper_on_record
 def test_an_owner_whose_keeper_has_crashed_too_joins_unattended(
     upgrading: Cluster, container: list[str]
 ) -> None:
@@ -375,46 +346,42 @@ def test_an_owner_whose_keeper_has_crashed_too_joins_unattended(
     check_first_joins(upgrading, [*container, *upgrading.owners[0].argv])
 
 
-def say_that_its_pool_is_gone(owner: Node) -> None:
-    wait_until(lambda: "`touch " in owner.log(), "it says what to do")
-    Path(owner.log().split("`touch ")[1].split("`")[0]).touch()
-
-
-def test_an_operator_can_say_that_the_pool_is_gone(
-    upgrading: Cluster, container: list[str]
-) -> None:
+@pytest.mark.parametrize("upgrading", ["0.3"], indirect=True)
+def test_an_operator_can_say_that_the_pool_is_gone(upgrading: Cluster) -> None:
     """That gives up nothing of the disk."""
     owner = upgrading.owners[0]
     upgrading.keepers[0].kill()
-    argv = owner.argv_with("--socket", f"{owner.socket}2")
-    owner.restart([*container, *argv])
+    owner.restart()
     say_that_its_pool_is_gone(owner)
     wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
-    assert contents(upgrading.owners[1], PINS) == PINS
-    owner.kill()
+    await_call_for_order(upgrading)
+    upgrading.tool("reclaim-disks")
+    assert contents(owner, PINS) == PINS
 
 
-@pytest.mark.parametrize("fleet", [RELEASED_BIN], indirect=True)
-@pytest.mark.parametrize("new", ["none", pytest.param("second", marks=known_bug(1290))])
+@pytest.mark.parametrize("new", ["none", "second"])
 def test_a_keeper_that_0_3_had_at_an_unusual_path_is_noticed(
-    fleet: Cluster, container: list[str], new: str
+    start_cluster: Start, container: list[str], new: str
 ) -> None:
-    owner = fleet.owners[0]
+    """Bug 1290."""
+    old = RELEASES["0.3"] / "bin"
+    fleet = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32, programs=old)
+    (owner,) = fleet.owners
     owner.crash()
     fleet.keepers[0].kill()
     with keeper_at(first := f"{owner.socket}.first"), keeper_at(f"{owner.socket}.second"):
-        use_programs(owner, RELEASED_BIN)
-        owner.restart([*owner.argv, "--keeper", first])
-        wait_until(owner.is_ready, "it is ready")
+        owner.argv += ["--keeper", first]
+        owner.restart()
+        pin_with_client("0.3", owner, PINS)
         wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
         owner.crash()
         owner.forget_log()
+        shut_down(fleet.masters)
+        start_as_new(fleet.masters)
         use_programs(owner, BIN)
-        owner.restart([*container, *owner.argv, "--keeper", f"{owner.socket}.{new}"])
-        wait_until(lambda: "joined" in owner.log() or "cannot see" in owner.log(), "it decides")
-        owner.kill()
-        with promise():
-            assert "cannot see" in owner.log()
+        check_first_waits(
+            fleet, [*container, *owner.argv_with("--keeper", f"{owner.socket}.{new}")]
+        )
 
 
 def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
@@ -432,16 +399,17 @@ def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
 
 def test_a_paused_keeper_is_found_too(fleet: Cluster) -> None:
     owner = fleet.owners[0]
+    for each in fleet.owners:
+        each.stop_for_restart()
     with fleet.keepers[0].paused():
-        owner.crash()
         owner.restart(elsewhere(fleet, owner))
-        assert owner.exit_status() == 2
-    assert "is with the keeper at" in owner.log()
+        wait_until(lambda: "has the last copies of" in owner.log(), "it is held back")
+    assert f"--keeper {fleet.keepers[0].socket} " in owner.log()
 
 
 @left_by_either_release
 def test_an_owner_whose_keeper_has_died_joins_beside_others_pools(
-    fleet: Cluster, start_cluster: Start, request: pytest.FixtureRequest
+    fleet: Cluster, start_cluster: Start
 ) -> None:
     """One is its neighbour's, and one has its name but is of another fleet."""
     stranger = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32)
@@ -454,10 +422,6 @@ def test_an_owner_whose_keeper_has_died_joins_beside_others_pools(
     fleet.keepers[0].kill()
 
     owner.restart(elsewhere(fleet, owner))
-    is_on_host = os.readlink("/proc/self/ns/pid") == "pid:[4026531836]"
-    if request.node.callspec.params["fleet"] == RELEASED_BIN and not is_on_host:
-        say_that_its_pool_is_gone(owner)
-
     wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
     for each in (namesake, neighbour):
         each.restart()

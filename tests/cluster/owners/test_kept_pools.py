@@ -142,7 +142,7 @@ sys.stdin.readline()
 def test_a_paused_workers_view_and_reservation_keep_their_room(start, client):
     cluster = start()
     (owner,) = cluster.owners
-    environment = with_client("0.3" if client == "released" else "newest")
+    environment = with_client("0.4" if client == "released" else "newest")
     command = (sys.executable, "-c", PAUSED_WORKER, owner.socket)
     with running(*command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as old:
         old.stdout.readline()

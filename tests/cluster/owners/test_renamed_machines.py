@@ -2,9 +2,8 @@
 
 from contextlib import suppress
 
-from harness import BIN, KIB, Cluster, Node, metric, payload, put_eventually, wait_until
+from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
 from reboots import Start, contents
-from released import RELEASED_BIN, use_programs
 
 PINS = {f"{number}": payload(number, 4 * KIB) for number in range(90)}
 
@@ -47,13 +46,3 @@ def check_that_all_is_kept_and_parted(fleet: Cluster, pair: list[Node]) -> None:
 def test_two_heirs_on_one_machine_lose_nothing(start_cluster: Start) -> None:
     fleet = start_cluster(masters=1, owners=3, pool_mib=32)
     check_that_all_is_kept_and_parted(fleet, restart_two_holders_on_one_machine(fleet))
-
-
-def test_nor_do_they_before_an_upgrade_is_finished(start_cluster: Start) -> None:
-    fleet = start_cluster(masters=1, owners=3, pool_mib=32, programs=RELEASED_BIN)
-    for node in fleet.masters + fleet.owners:
-        use_programs(node, BIN)
-        node.restart()
-        fleet.tool("wait", node.name)
-    pair = restart_two_holders_on_one_machine(fleet)
-    check_that_all_is_kept_and_parted(fleet, pair)

@@ -4,11 +4,11 @@ import uuid
 from pathlib import Path
 
 import pytest
+from old_fleets import start_unfinished, upgrade_by_a_stop
 
-from harness import BIN, KIB, Cluster, Node, complaint, payload, put_eventually, run, wait_until
+from harness import KIB, Cluster, Node, complaint, payload, put_eventually, run, wait_until
 from network import needs_root
 from reboots import Start, contents, cut_power, shut_down, start_with_disks
-from released import RELEASE_0_3, use_programs
 
 PINS = {f"{number}": payload(number, 4 * KIB) for number in range(60)}
 ENTER = 'hostname "$1" && mount --bind "$2" /proc/sys/kernel/random/boot_id && shift 2 && exec "$@"'
@@ -93,20 +93,15 @@ def test_the_machine_keeps_its_name_and_its_disks_through_a_boot(start_cluster: 
     assert contents(first, PINS) == PINS
 
 
-def test_copies_that_0_3_has_put_on_one_kernel_are_parted(start_cluster: Start) -> None:
-    fleet = start_cluster(masters=1, owners=3, pool_mib=32, programs=RELEASE_0_3 / "bin")
+def test_copies_that_format_12_has_put_on_one_kernel_are_parted(start_cluster: Start) -> None:
+    fleet = start_unfinished(start_cluster, masters=1, owners=3, pool_mib=32)
     *pair, other = fleet.owners
     restart_in_containers(fleet, pair)
     put_pins(pair)
-    for node in fleet.masters + fleet.owners:
-        if node in fleet.owners:
-            node.stop_for_restart()
-        use_programs(node, BIN)
-        node.restart()
-        fleet.tool("wait", node.name)
     assert only_on(pair)
 
-    fleet.tool("upgrade", "finish")
+    upgrade_by_a_stop(fleet)
+    fleet.tool("wait")
     wait_until(lambda: not only_on(pair), "repair has parted them")
     cut_power(fleet, pair)
     assert contents(other, PINS) == PINS

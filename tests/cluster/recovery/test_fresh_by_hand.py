@@ -11,10 +11,10 @@ from reboots import boot
 from released import RELEASED_BIN
 
 
-@pytest.mark.parametrize("by", ["the unit", "hand", "0.3"])
+@pytest.mark.parametrize("by", ["the unit", "hand", "0.4"])
 def test_a_fresh_start_ends_the_units_witness_record(hosts: Hosts, monkeypatch, by: str) -> None:
     monkeypatch.setenv("STATE_DIRECTORY", str(hosts.dir / "state"))  # As the unit does.
-    if by == "0.3":
+    if by == "0.4":
         hosts.formatter = RELEASED_BIN / "poolkv-master"
     fleet = ChangingFleet(hosts, "abc", 2)
     fleet.put("old")
@@ -32,7 +32,7 @@ def test_a_fresh_start_ends_the_units_witness_record(hosts: Hosts, monkeypatch, 
         if by == "hand":
             shell.delenv("STATE_DIRECTORY")
         for owner in fleet.owners:
-            program = RELEASED_BIN / "poolkv-owner" if by == "0.3" else owner.argv[0]
+            program = RELEASED_BIN / "poolkv-owner" if by == "0.4" else owner.argv[0]
             owner.restart([str(program), *owner.argv[1:], "--fresh"])
     for owner in fleet.owners:
         fleet.await_health(owner.name)

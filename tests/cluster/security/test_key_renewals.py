@@ -1,4 +1,4 @@
-"""Links that stay TLS take new keys as they age, and peers of 0.3 follow."""
+"""Links that stay TLS take new keys as they age, and peers of 0.4 follow."""
 
 import re
 import subprocess
@@ -14,7 +14,9 @@ from released import RELEASED_BIN, use_programs
 @pytest.fixture
 def fleet(start_cluster: Start) -> Cluster:
     """Only its first owner is of this release."""
-    fleet = start_cluster(masters=1, owners=2, flags=("--shards", 2), programs=RELEASED_BIN)
+    fleet = start_cluster(
+        masters=1, owners=2, flags=("--shards", 2), programs=RELEASED_BIN, links="tls"
+    )
     fleet.owners[0].stop_for_restart()
     use_programs(fleet.owners[0], BIN)
     fleet.owners[0].restart()

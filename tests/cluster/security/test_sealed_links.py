@@ -11,14 +11,15 @@ from contextlib import closing, suppress
 from typing import BinaryIO, NamedTuple
 
 import pytest
+from old_fleets import upgrade_by_a_stop
 
 import poolkv
 from direct_reads import RemoteReader
 from harness import (
-    BIN,
     KIB,
     MIB,
     PATIENCE,
+    ROOT,
     Cluster,
     Node,
     free_port,
@@ -29,8 +30,8 @@ from harness import (
     read,
     wait_until,
 )
-from reboots import Start, roll
-from released import RELEASED_BIN, use_programs, with_client
+from reboots import Start
+from released import RELEASE_0_3, with_client
 
 CHUNK, TAG = 256 * KIB, 16
 
@@ -205,22 +206,32 @@ def test_nor_does_it_reach_a_pool_or_count_as_a_copy(start_cluster: Start, how: 
         assert is_in_pool(receiver, value[CHUNK : CHUNK + 16])
 
 
+PINS_WHAT_FITS = """
+import poolkv, sys
+from harness import MIB, payload
+for number in range(60):
+    with poolkv.connect(sys.argv[1 + number % 3], timeout=60) as store:
+        value = payload(number, 2 * MIB)
+        if not any(store.put_many([f"pin {number}"], [value], pin=True, timeout=1)):
+            print(number)
+"""
+
+
 def fill_with_pins(start_cluster: Start) -> tuple[Cluster, dict[str, bytes]]:
-    """The last release lets pins fill the pools, and they stay through the upgrade."""
-    cluster = start_cluster(masters=1, owners=3, pool_mib=64, programs=RELEASED_BIN)
-    values = {}
-    for number in range(60):
-        with suppress(poolkv.Refused), cluster.owners[number % 3].connect() as store:
-            value = payload(number, 2 * MIB)
-            store.put(f"pin {number}", value, pin=True, timeout=1)
-            values[f"pin {number}"] = value
+    """Release 0.3 lets pins fill the pools, and they stay through the upgrade."""
+    cluster = start_cluster(masters=1, owners=3, pool_mib=64, programs=RELEASE_0_3 / "bin")
+    command = sys.executable, "-c", PINS_WHAT_FITS, *(owner.socket for owner in cluster.owners)
+    pinned = subprocess.check_output(command, env=with_client("0.3"), cwd=ROOT / "tests")
+    values = {f"pin {number}": payload(number, 2 * MIB) for number in map(int, pinned.split())}
     assert len(values) >= 45
-    for node in (*cluster.masters, *cluster.owners):  # Not `roll`, which waits for free room.
-        node.stop_for_restart() if node in cluster.owners else node.terminate()
-        use_programs(node, BIN)
-        node.restart()
+    upgrade_by_a_stop(cluster)
+    for node in (*cluster.masters, *cluster.owners):  # Not `wait`, which waits for free room.
         wait_until(node.is_ready, f"{node.name} is back")
-    cluster.tool("upgrade", "finish")
+    with cluster.owners[0].connect() as store:
+        wait_until(
+            lambda: store.match(list(values), timeout=PATIENCE, exact=False) == len(values),
+            "the first owner has heard that the others are back",
+        )
     return cluster, values
 
 
@@ -254,52 +265,10 @@ def test_a_host_that_is_full_of_pins_restores_a_hot_prefix(start_cluster: Start)
         assert buffers == list(values.values())
 
 
-READS_INTO_A_BUFFER = """
-import poolkv, sys
-buffer = bytearray(int(sys.argv[3]))
-poolkv.connect(sys.argv[1], timeout=60).get_many_into([sys.argv[2]], [buffer], timeout=60)
-sys.stdout.buffer.write(buffer)
-"""
-
-
-def test_a_worker_of_the_last_release_reads_through_the_pool(start_cluster: Start) -> None:
-    cluster = start_cluster(masters=1, owners=2, replicas=1)
-    reader = RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1))
-    await_loans(reader)
-    before = reader.counts()
-
-    for key, value in reader.save_elsewhere([2 * CHUNK] * 3).items():
-        command = (
-            sys.executable,
-            "-c",
-            READS_INTO_A_BUFFER,
-            reader.owner.socket,
-            key,
-            str(len(value)),
-        )
-        assert subprocess.check_output(command, env=with_client("0.3"), timeout=PATIENCE) == value
-    assert (reader.counts() - before)["looked_up"] == 0
-    await_loans(reader)
-
-
 def reads_without_a_loan(cluster: Cluster, writer: int, owner: int) -> bool:
     store = cluster.connect(owner)
     reader = RemoteReader(cluster.connect(writer), cluster.owners[owner], store)
     return not any(reads_directly(reader, [CHUNK, 3 * CHUNK + 1]) for _ in range(5))
-
-
-def test_links_are_lent_once_an_upgrade_is_finished(start_cluster: Start) -> None:
-    cluster = start_cluster(masters=1, owners=2, replicas=1, programs=RELEASED_BIN)
-    newer = cluster.owners[0]
-    newer.restart([str(BIN / "poolkv-owner"), *newer.argv[1:]])
-    cluster.tool("wait", newer.name)
-    assert reads_without_a_loan(cluster, 0, 1)
-    assert reads_without_a_loan(cluster, 1, 0)
-
-    roll(cluster, BIN)
-    assert reads_without_a_loan(cluster, 0, 1)
-    cluster.tool("upgrade", "finish")
-    await_loans(RemoteReader(cluster.connect(0), cluster.owners[1], cluster.connect(1)))
 
 
 def test_one_owner_that_asks_for_tls_keeps_its_links_in_it(start_cluster: Start) -> None:

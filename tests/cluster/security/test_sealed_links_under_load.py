@@ -182,7 +182,6 @@ def test_spoiled_links_give_no_wrong_answer(start_cluster: Start, direction: str
 
 
 def test_nor_do_they_in_an_upgrade_that_first_goes_back(start_cluster: Start) -> None:
-    """Links between two new owners are sealed, and all others stay in TLS."""
     cluster = start_cluster(masters=1, owners=3, flags=("--shards", 4), programs=RELEASED_BIN)
     load, spoiler = Load(cluster), Spoiler()
 
@@ -199,8 +198,6 @@ def test_nor_do_they_in_an_upgrade_that_first_goes_back(start_cluster: Start) ->
             for programs in (BIN, RELEASED_BIN, BIN):
                 await_more_calls()
                 roll(cluster, programs)
-            await_more_calls()
-            cluster.tool("upgrade", "finish")
             await_more_calls()
     assert spoiler.counts and not spoiler.has_seen_plaintext
 

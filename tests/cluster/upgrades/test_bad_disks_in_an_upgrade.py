@@ -1,4 +1,4 @@
-"""Before an upgrade from 0.3 is finished too, no save waits for a disk that does not read."""
+"""In a fleet that 0.4 has founded too, no save waits for a disk that does not read."""
 
 import pytest
 from disk_shim import DiskShim

@@ -6,11 +6,13 @@ from pathlib import Path
 import pytest
 
 from harness import BIN, ROOT, output_of
-from released import RELEASE_0_1, RELEASE_0_2, RELEASE_0_3
+from released import RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4
 
 FORMATS = re.findall(r"^  k(\d+) = ", (ROOT / "src/base/format.h").read_text(), re.MULTILINE)
 # A template's parameter, what never leaves its process, and a kept pool's own layout.
 NOT_IN_A_FORMAT = {"T", "RaftOutput", "PoolNote", "WorkerNote"}
+# Release 0.4 put these behind a witness record, where they are now ignored.
+NO_LONGER_STORED = ("owner::RunNote ", "owner::StoredRunNotes ")
 
 
 def recorded(number: str) -> list[str]:
@@ -35,10 +37,13 @@ def test_the_record_of_format_10_has_the_bytes_of_release_0_1() -> None:
     assert bytes_of(recorded("10")) == bytes_of(printed(RELEASE_0_1 / "bin/record-format"))
 
 
-@pytest.mark.parametrize(("number", "release"), [("11", RELEASE_0_2), ("12", RELEASE_0_3)])
+@pytest.mark.parametrize(
+    ("number", "release"), [("11", RELEASE_0_2), ("12", RELEASE_0_3), ("13", RELEASE_0_4)]
+)
 def test_a_later_formats_record_has_the_bytes_of_its_release(number: str, release: Path) -> None:
     released = printed(release / "bin/record-format", number)
-    assert bytes_of(recorded(number)) == bytes_of(released)
+    still_used = [line for line in released if not line.startswith(NO_LONGER_STORED)]
+    assert bytes_of(recorded(number)) == bytes_of(still_used)
 
 
 def test_every_type_that_a_program_decodes_is_recorded() -> None:

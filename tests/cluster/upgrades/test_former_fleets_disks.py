@@ -3,9 +3,9 @@
 import os
 import shutil
 from functools import partial
-from itertools import product
 
 import pytest
+from old_fleets import upgrade_by_a_stop
 
 from harness import BIN, output_of, wait_until
 from reboots import Start, boot, shut_down, start_with_disks
@@ -31,8 +31,6 @@ def test_an_upgraded_fleet_starts_though_owners_have_former_disks(
         shut_down([node])
         node.restart()
         fleet.tool("wait", node.name)
-    if who_remembers == "the root":
-        fleet.tool("upgrade", "finish")
 
     shut_down(fleet.owners)
     shut_down([master])
@@ -55,14 +53,9 @@ def test_so_does_one_that_release_0_2_has_founded_anew(start_cluster: Start) -> 
     output_of(*master.argv, "--format")
     boot(nodes)
     wait_until(lambda: all(owner.is_ready() for owner in fleet.owners), "they have joined")
-    for programs, node in product([RELEASED_BIN, BIN], nodes):
-        use_programs(node, programs)
-        shut_down([node])
-        node.restart()
-        wait_until(node.is_ready, "it is back")
+    upgrade_by_a_stop(fleet)
     for owner in fleet.owners:
         fleet.tool("wait", owner.name)
-    fleet.tool("upgrade", "finish")
 
     shut_down(fleet.owners)
     shut_down([master])

@@ -1,4 +1,4 @@
-"""Plain links are lent between 0.3 and this release, whose loans have further fields."""
+"""Plain and sealed links are lent between 0.4 and this release."""
 
 import subprocess
 import sys
@@ -20,13 +20,16 @@ sys.stdout.buffer.write(b"".join(buffers))
 """
 
 
-@pytest.mark.parametrize("client", ["0.3", "newest"])
-@pytest.mark.parametrize("newer", ["holder", "reader", "fleet"])
-def test_a_worker_of_either_release_is_lent_a_plain_link(
-    start_cluster: Start, newer: str, client: str
+@pytest.mark.parametrize("client", ["0.4", "newest"])
+@pytest.mark.parametrize(
+    ("newer", "links"),
+    [("holder", "plain"), ("reader", "plain"), ("reader", "sealed"), ("fleet", "sealed")],
+)
+def test_a_worker_of_either_release_is_lent_a_link(
+    start_cluster: Start, newer: str, links: str, client: str
 ) -> None:
     programs = BIN if newer == "fleet" else RELEASED_BIN
-    fleet = start_cluster(masters=1, owners=2, replicas=1, programs=programs, links="plain")
+    fleet = start_cluster(masters=1, owners=2, replicas=1, programs=programs, links=links)
     if newer != "fleet":
         owner = fleet.owners[["holder", "reader"].index(newer)]
         use_programs(owner, BIN)

@@ -51,7 +51,6 @@ def test_every_byte_is_right_and_no_pin_is_lost(start_cluster: Start, workload: 
     with fleet.following_events() as events:
         with main_job(fleet, workload, seconds=30):
             roll(fleet, BIN)
-            fleet.tool("upgrade", "finish")
         assert contents(fleet.owners[1], PINS) == PINS
 
         with main_job(fleet, workload, seconds=30):

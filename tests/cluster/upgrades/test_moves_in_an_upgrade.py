@@ -1,4 +1,4 @@
-"""Until an upgrade from 0.3 is finished, a pin leaves a disk only once another has synced it."""
+"""Amid an upgrade from 0.4 too, a pin leaves a disk only once another has synced it."""
 
 import os
 import time
@@ -8,7 +8,7 @@ from disk_shim import DiskShim
 
 from harness import BIN, KIB, Cluster, metric, payload, put_eventually, run, wait_until
 from reboots import Start, boot, contents, cut_power, shut_down
-from released import RELEASE_0_3, use_programs
+from released import RELEASED_BIN, use_programs
 
 PINS = {f"pin {number}": payload(number, 64 * KIB) for number in range(40)}
 UPGRADED = pytest.mark.parametrize("upgraded", ["m0", "m0 o0", "m0 o1", "m0 o0 o1", "o0 o1"])
@@ -18,7 +18,7 @@ def pin_on_the_first(start_cluster: Start, upgraded: str) -> Cluster:
     """It has the only copy of each, and has synced it. The second owner is off."""
     flags = ("--shards", 2, "--disk", "64MiB")
     fleet = start_cluster(
-        masters=1, owners=2, replicas=1, pool_mib=32, flags=flags, programs=RELEASE_0_3 / "bin"
+        masters=1, owners=2, replicas=1, pool_mib=32, flags=flags, programs=RELEASED_BIN
     )
     master, (source, target) = fleet.masters[0], fleet.owners
     for node in (master, source, target):

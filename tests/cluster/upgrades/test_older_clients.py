@@ -1,4 +1,4 @@
-"""A client of 0.3 keeps its local hits under a newer owner. Earlier ones are refused."""
+"""A client of 0.4 keeps its local hits under a newer owner. Earlier ones are refused."""
 
 import sys
 from subprocess import PIPE, run
@@ -48,7 +48,7 @@ def fleet(start_cluster: Start) -> Cluster:
     return cluster
 
 
-def output_of_worker(script: str, fleet: Cluster, client: str = "0.3") -> str:
+def output_of_worker(script: str, fleet: Cluster, client: str = "0.4") -> str:
     reader, holder = fleet.owners
     command = sys.executable, "-c", script, reader.socket, str(holder.pid)
     older = with_client(client)
@@ -68,12 +68,16 @@ def test_its_stream_gives_a_local_block_at_once(fleet: Cluster) -> None:
 
 @pytest.mark.parametrize(
     ("client", "advice"),
-    [("0.1", "client is older than release 0.3"), ("0.2", "and this client 10 to 11")],
+    [
+        ("0.1", "client is older than release 0.4"),
+        ("0.2", "and this client 10 to 11"),
+        ("0.3", "speaks formats 13 to 13, and this client 10 to 12"),
+    ],
 )
 def test_an_earlier_client_gets_no_hit_and_is_told_to_upgrade(
     fleet: Cluster, client: str, advice: str
 ) -> None:
-    """Bug 27: that of 0.1 looks into the index before it says anything."""
+    """Bug 27: that of 0.1 looks into the index before it says anything. Bugs K15 and 960: 0.3."""
     for _ in range(5):
         assert advice in output_of_worker(TRIES_UNTIL_IT_IS_TOLD, fleet, client)
     assert read(fleet.connect(0), "key") == bytes(MIB)
@@ -81,7 +85,11 @@ def test_an_earlier_client_gets_no_hit_and_is_told_to_upgrade(
 
 @pytest.mark.parametrize(
     ("release", "advice"),
-    [("0.1", "owner is older than release 0.3"), ("0.2", "owner speaks formats 10 to 11")],
+    [
+        ("0.1", "owner is older than release 0.4"),
+        ("0.2", "owner speaks formats 10 to 11"),
+        ("0.3", "owner speaks formats 10 to 12"),
+    ],
 )
 def test_a_client_refuses_an_earlier_owner(start_cluster: Start, release: str, advice: str) -> None:
     fleet = start_cluster(masters=1, owners=1, replicas=1, programs=RELEASES[release] / "bin")

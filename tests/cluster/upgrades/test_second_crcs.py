@@ -8,13 +8,21 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from old_fleets import await_second_crcs, pin_with_client, start_as_new
+from old_fleets import (
+    await_second_crcs,
+    old_tool,
+    pin_with_client,
+    start_as,
+    start_as_new,
+    stop_with_pools_kept,
+    upgrade_by_a_stop,
+)
 from same_crcs import RIGHT, as_copy, misplace
 
 import poolkv
 from harness import PATIENCE, ROOT, Cluster, metric, output_of, payload, read, wait_until
 from reboots import Start, shut_down
-from released import RELEASE_0_2, RELEASED_BIN, use_programs, with_client
+from released import RELEASE_0_2, RELEASE_0_3, with_client
 
 LONGER_THAN_REPAIR_WAITS = 20  # Seconds, for an owner that has crashed.
 
@@ -58,24 +66,13 @@ def misplace_under_0_2(fleet: Cluster) -> None:
     subprocess.run(command, cwd=ROOT / "tests", env=with_client("0.2"), check=True)
 
 
-def stop(fleet: Cluster) -> None:
-    for owner in fleet.owners:
-        owner.stop_for_restart()
-    shut_down(fleet.masters)
-
-
-def upgrade(fleet: Cluster) -> None:
-    stop(fleet)
-    start_as_new(fleet.masters + fleet.owners)
-
-
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_value_that_is_misplaced_afterwards_is_not_taken_for_it(
     start_cluster: Start, restarts: bool
 ) -> None:
     fleet = start_old_fleet(start_cluster, owners=1)
     for _ in range(1 + restarts):
-        upgrade(fleet)
+        upgrade_by_a_stop(fleet)
         fleet.tool("wait")
         await_second_crcs(fleet)
     assert read(fleet.connect(0), "key") == RIGHT
@@ -89,7 +86,7 @@ def test_copies_that_disagree_are_a_reported_loss_and_never_served(
 ) -> None:
     fleet = start_old_fleet(start_cluster, owners=3, trust=trust)
     misplace_under_0_2(fleet)
-    stop(fleet)
+    stop_with_pools_kept(fleet)
     start_as_new(fleet.masters + fleet.owners[:2])
 
     store = fleet.connect(0)
@@ -143,7 +140,7 @@ def test_a_disk_has_the_right_bytes_of_a_copy_in_memory(
 ) -> None:
     fleet = start_old_fleet(start_cluster, owners, "--disk", "64MiB", trust=trust)
     misplace_under_0_2(fleet)
-    upgrade(fleet)
+    upgrade_by_a_stop(fleet)
     for host in range(owners):
         assert read(fleet.connect(host), "key") == RIGHT
     await_second_crcs(fleet)
@@ -170,7 +167,7 @@ def test_a_value_whose_second_crc_is_zero_is_served(start_cluster: Start) -> Non
     value = head + struct.pack("<I", zlib.crc32(head) ^ 0x6DD90A9D)
     assert zlib.crc32(value) == 0
     fleet = start_old_fleet(start_cluster, owners=2, value=value)
-    upgrade(fleet)
+    upgrade_by_a_stop(fleet)
     assert read(fleet.connect(1), "key") == value
     fleet.tool("wait")
     fleet.connect(0).put("new", value, timeout=PATIENCE)
@@ -178,20 +175,15 @@ def test_a_value_whose_second_crc_is_zero_is_served(start_cluster: Start) -> Non
     await_second_crcs(fleet)
 
 
-def test_under_0_3_they_are_served_until_the_upgrade_is_finished(start_cluster: Start) -> None:
+def test_values_that_a_fleet_of_0_3_has_taken_over_are_migrated(start_cluster: Start) -> None:
     fleet = start_old_fleet(start_cluster, owners=2)
-    stop(fleet)
-    for node in fleet.masters + fleet.owners:
-        use_programs(node, RELEASED_BIN)
-        node.restart()
-    fleet.tool("wait")
-    output_of(str(RELEASED_BIN / "poolkv"), "upgrade", "finish", "--dir", fleet.dir)
-    upgrade(fleet)
+    stop_with_pools_kept(fleet)
+    start_as(RELEASE_0_3 / "bin", fleet.masters + fleet.owners)
+    old_tool("0.3", fleet, "wait")
+    old_tool("0.3", fleet, "upgrade", "finish")
+    upgrade_by_a_stop(fleet)
     fleet.tool("wait")
     assert read(fleet.connect(0), "key") == RIGHT
-    assert fleet.status()["lacking_second_crc"] == 1
-
-    fleet.tool("upgrade", "finish")
     await_second_crcs(fleet)
     misplace(fleet)
     assert read(fleet.connect(0), "key") == RIGHT
@@ -202,7 +194,7 @@ def test_many_are_migrated_beside_readers_while_nodes_fail(start_cluster: Start)
     wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
     values = {f"key {number}": payload(number, 1 + number % 4096) for number in range(6000)}
     pin_with_client("0.2", fleet.owners[0], values, at_once=100)
-    stop(fleet)
+    stop_with_pools_kept(fleet)
     start_as_new(fleet.masters + fleet.owners)
 
     def wrong_keys(host: int) -> list[str]:

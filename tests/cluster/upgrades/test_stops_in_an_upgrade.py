@@ -1,4 +1,4 @@
-"""Owners of this release and of 0.3 stop beside each other, and a rollback finds its pool."""
+"""Owners of this release and of 0.4 stop beside each other, and a rollback finds its pool."""
 
 import os
 import signal
@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import BIN, KIB, Cluster, metric, payload, put_eventually, run, wait_until
+from harness import BIN, KIB, Cluster, metric, payload, put_eventually, wait_until
 from reboots import Start, boot, contents, shut_down
 from released import RELEASED_BIN, use_programs
 
@@ -56,29 +56,3 @@ def test_an_heir_that_has_stayed_without_masters_may_go_back(start_cluster: Star
     boot([*fleet.masters, bad, sound])
     assert contents(bad, VALUES) == VALUES
     assert bad.log().count(f"took over the kept pool, with {len(VALUES)} blocks") == 2
-
-
-def test_a_drained_owner_keeps_last_copies_from_a_root_that_would_remove_it(
-    start_cluster: Start,
-) -> None:
-    """Bug 981."""
-    flags = ("--shards", 2, "--disk", "16MiB", "--owner-flags=--drain-timeout 2s")
-    fleet = start_cluster(
-        masters=1, owners=2, replicas=1, pool_mib=32, flags=flags, programs=RELEASED_BIN
-    )
-    retired, other = fleet.owners
-    shut_down(fleet.owners)
-    use_programs(retired, BIN)
-    boot([retired])
-    with retired.connect() as store:
-        for key, value in VALUES.items():
-            put_eventually(store, key, value, pin=True)
-    assert run("poolkv", "drain", retired.name, "--timeout", "1s", "--dir", fleet.dir).returncode
-
-    os.kill(retired.pid, signal.SIGTERM)
-    time.sleep(15)  # Until it would take a last resort.
-    assert retired.is_running()
-    boot([other])
-    assert retired.exit_status() == 0
-    fleet.tool("remove", retired.name)
-    assert contents(other, VALUES) == VALUES

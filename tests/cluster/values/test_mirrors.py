@@ -188,17 +188,13 @@ def test_a_saved_block_is_found_on_every_host_at_once(hosts: Hosts, fault: str) 
         hand_off()
 
 
-def test_mirrors_begin_when_an_upgrade_from_0_3_is_finished(start_cluster: Start) -> None:
+def test_mirrors_serve_after_a_rolling_upgrade(start_cluster: Start) -> None:
     fleet = start_cluster(owners=3, flags=("--shards", 4), programs=RELEASED_BIN)
     with fleet.owners[0].connect() as store:
         chain = save_chain(store)
     roll(fleet, BIN)
     reader, owner = fleet.connect(2), fleet.owners[2]
     assert restore(reader, chain) == chain
-    assert not any(fleet.status()["mirrors"].values())
-    assert metric(owner, "questions_total") == 0
-
-    fleet.tool("upgrade", "finish")
     await_mirrors(fleet.status)
     await_restores_without_masters(fleet.connect(0), owner)
     assert restore(fleet.connect(1), chain) == chain

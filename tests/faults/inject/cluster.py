@@ -185,7 +185,7 @@ class Cluster:
             owner.argv = with_flag(owner.argv, "--masters", listing(self._addresses))
 
     def add_worker(self, owner: Owner, *flags, released: bool = False) -> Process:
-        argv = ["env", f"PYTHONPATH={package_of('0.3')}"] if released else []
+        argv = ["env", f"PYTHONPATH={package_of('0.4')}"] if released else []
         argv += [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
         argv += ["--build", self.programs.parent]
         name = f"{owner.name}w{len(self.workers)}"

@@ -104,16 +104,8 @@ class ScatteredPages : public testing::Test {
   uint64_t last_ = 0;
 };
 
-TEST_F(ScatteredPages, GetNoRowThatTheReleaseBeforeCouldNotReadUntilFormat13) {
-  state_.format = Format::k12;
-  ASSERT_EQ(add(256 * kKiB + 1)->pages(), 65);
-  disk_.end(WriteId{Incarnation{2}, last_});
+TEST_F(ScatteredPages, HoldAPaddedValueBetweenPins) {
   disk_.restore({}, pins());
-  EXPECT_TRUE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes));
-  EXPECT_FALSE(disk_.fits_between_pins(kRunsInRow * kDiskPageBytes + 1));
-  EXPECT_EQ(add(256 * kKiB + 1), nullptr);
-  state_.format = Format::k13;
-  EXPECT_TRUE(disk_.fits_between_pins(256 * kKiB + 1));
   EXPECT_EQ(add(256 * kKiB + 1)->pages(), 80);
 }
 

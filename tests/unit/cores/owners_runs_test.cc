@@ -126,18 +126,6 @@ TEST_F(OwnersRuns, HaveOneShardAndOneSetOfHoldersAndNoPin) {
   EXPECT_THAT(sent(), ElementsAre("puts 1 3", "put 4", "put 5", "puts 6 7", "put 2"));
 }
 
-TEST_F(OwnersRuns, WaitForTheirFormatInTheFleetAndOnTheLink) {
-  state_.format = Format::k12;
-  put_many(2);
-  evict(8);
-  evict(9);
-  EXPECT_THAT(sent(), ElementsAre("evict 8", "evict 9", "put 1", "put 2"));
-  state_.format = kNewestFormat;
-  links_.on_link_down(kLeader);
-  link_up(Format::k12);
-  EXPECT_THAT(sent(), ElementsAre("put 1", "put 2"));
-}
-
 TEST_F(OwnersRuns, LeaveOutAPutThatIsWithdrawnInTime) {
   put_many(3);
   EXPECT_TRUE(writes_.withdraw(key_in(kShard), {kSelf, 2}));

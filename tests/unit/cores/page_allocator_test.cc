@@ -16,21 +16,6 @@ TEST(PageAllocator, TakesAllOfSomeRunsOrNone) {
   EXPECT_EQ(allocator.free_pages(), 90);
 }
 
-TEST(PageAllocator, FindsOneRowsRunsWheneverTheLongestSuffice) {
-  Random random(1);
-  for (int round = 0; round < 1000; ++round) {
-    PageAllocator allocator(200);
-    for (int count = 0; count < 20; ++count) {
-      std::ignore = allocator.take(PageRuns{{static_cast<uint32_t>(random.below(200)), 1}});
-    }
-    const uint32_t free = allocator.free_pages();
-    const uint32_t most = allocator.most_for_one_row();
-    ASSERT_FALSE(allocator.allocate_for_one_row(most + 1));
-    ASSERT_EQ(allocator.free_pages(), free);
-    ASSERT_LE(allocator.allocate_for_one_row(most).value().size(), kRunsInRow);
-  }
-}
-
 TEST(PageAllocator, GivesNoPageTwiceAndFillsAnAgedDiskToItsLastPage) {
   constexpr uint32_t kPages = 100'000;
   PageAllocator allocator(kPages);

@@ -130,27 +130,28 @@ TEST_F(LinksTest, FramesFromManyThreadsArriveWholeAndInOrder) {
 
 TEST_F(LinksTest, AnOlderProgramIsServedUntilALaterFormatIsRequired) {
   End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k12});
-  const std::string address = master_.listen();
+  End master(loop_, Role::kMaster, fleet_.of(Role::kMaster), {Format::k12, kNewestFormat});
+  const std::string address = master.listen();
   old.links.dial({address});
-  ASSERT_TRUE(eventually([&] { return old.ups == 1 && master_.ups == 1; }));
-  EXPECT_EQ(master_.peer.format, Format::k12);
+  ASSERT_TRUE(eventually([&] { return old.ups == 1 && master.ups == 1; }));
+  EXPECT_EQ(master.peer.format, Format::k12);
   owner_.links.dial({address});
-  ASSERT_TRUE(eventually([&] { return owner_.ups == 1 && master_.ups == 2; }));
-  EXPECT_EQ(master_.peer.format, kNewestFormat);
+  ASSERT_TRUE(eventually([&] { return owner_.ups == 1 && master.ups == 2; }));
+  EXPECT_EQ(master.peer.format, kNewestFormat);
   EXPECT_EQ(owner_.peer.format, kNewestFormat);
 
-  master_.links.require_format(kNewestFormat);
+  master.links.require_format(kNewestFormat);
 
   ASSERT_TRUE(
       eventually([&] { return old.trouble.find("this program is too old") != std::string::npos; }));
-  EXPECT_THAT(master_.trouble, testing::HasSubstr("its program is too old"));
-  EXPECT_EQ(master_.ups, 2);
-  EXPECT_EQ(master_.downs, 1);
+  EXPECT_THAT(master.trouble, testing::HasSubstr("its program is too old"));
+  EXPECT_EQ(master.ups, 2);
+  EXPECT_EQ(master.downs, 1);
   EXPECT_EQ(owner_.downs, 0);
 }
 
-TEST_F(LinksTest, AProgramBeforeFormat12IsRefusedWhateverTheFleetsFormat) {
-  End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k11});
+TEST_F(LinksTest, AProgramBeforeFormat13IsRefusedWhateverTheFleetsFormat) {
+  End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k12});
   master_.links.require_format(Format::k10);
   old.links.dial({master_.listen()});
 

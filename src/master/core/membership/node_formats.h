@@ -20,6 +20,9 @@ class NodeFormats {
   }
   void on_link_down(LinkId link) { links_.erase(link); }
   void set_masters(ByName masters) { masters_ = std::move(masters); }
+  // Those get no link: see OlderDaemons.
+  void set_may_have_older_daemons(bool may) { may_have_older_daemons_ = may; }
+  bool may_have_older_daemons() const { return may_have_older_daemons_; }
 
   // Every master and member that is not removed, and any other that is linked.
   protocol::FormatStatus status(Format fleet, const FleetState::Facts& facts,
@@ -28,6 +31,7 @@ class NodeFormats {
  private:
   std::map<LinkId, std::pair<std::string, Format>> links_;
   ByName masters_;
+  bool may_have_older_daemons_ = false;
 };
 
 }  // namespace poolkv::master

@@ -20,15 +20,9 @@ inline bool has_upgrade_decision(const FleetState::Facts& facts) {
                             &protocol::OrderResult::nonce) > 0;
 }
 
-// Once that is committed. A fleet from before kOldestPeerFormat admits no owner until it has risen,
-// so it waits for nobody. Only a node of release 0.3 that is heard keeps it from the newest format.
-inline Format format_to_rise_to(protocol::FormatStatus status) {
-  if (status.fleet < kOldestPeerFormat) {
-    const auto is_unheard = [](const protocol::NodeFormat& node) { return !node.is_linked; };
-    std::erase_if(status.masters, is_unheard);
-    std::erase_if(status.owners, is_unheard);
-  }
-  return obstacles_to(kNewestFormat, status).empty() ? kNewestFormat : kOldestPeerFormat;
+// Once that is committed. A fleet from before kOldestPeerFormat has stopped, and waits for nobody.
+inline bool may_rise(const protocol::FormatStatus& status) {
+  return status.fleet < kOldestPeerFormat || obstacles_to(kNewestFormat, status).empty();
 }
 
 }  // namespace poolkv::master

@@ -192,7 +192,7 @@ Incarnation MirrorChoice::best_candidate(Incarnation partner, Time now) {
   for (const Roster::Entry& entry : state_.roster().entries) {
     const Incarnation owner = entry.incarnation;
     const auto failure = failures_.find(owner);
-    if (entry.state != OwnerState::kLive || !leases_.speaks(owner, protocol::Enlist::kSince) ||
+    if (entry.state != OwnerState::kLive || !leases_.has_epoch(owner) ||
         leases_.renewal_overdue_for(owner, now) > kNoticeableLag ||
         is_unfit(leases_.fill_of(owner)) || feeds_.find(owner) != nullptr ||
         (failure != failures_.end() && now < failure->second.until)) {

@@ -19,9 +19,6 @@ bool is_stuck(const Roster& roster, const ServingLeases& leases, Incarnation own
 void Departures::review(Time now) {
   using enum protocol::OwnerState;
   now_ = now;
-  if (*roster_.format < Format::k12) {
-    return;  // No owner can say why it drains.
-  }
   for (auto& [owner, until] : expected_until_) {
     until = roster_.is_fenced(owner) ? std::min(until, now + kTimeToOfferRoom) : until;
   }

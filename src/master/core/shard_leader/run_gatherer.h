@@ -18,7 +18,7 @@ class RunGatherer {
   template <class Body>
   void send(const Route& route, Epoch epoch, Body body, Urgency urgency) {
     if constexpr (requires { join_in_order(pending_[0], body); }) {
-      if (route.format >= protocol::SavedRun::kSince && may_be_in_run(body)) {
+      if (may_be_in_run(body)) {
         Pending& pending = pending_for(route, epoch);
         while (!join_in_order(pending, body)) {
           end(pending);

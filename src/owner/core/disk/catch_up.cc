@@ -25,8 +25,7 @@ void DiskCatchUp::poll(bool is_reclaiming) {
     is_new_ = (has_kept_pool_ || missed_until_ != made_up_for_) &&
               copies_.disk().by_slot().empty() && enforced(Safeguard::kFillNewDisk);
   }
-  const bool misses_more =
-      write_behind_.take_wish_for_lap() || is_out_of_order() || (is_new_ && slots_left_ == 0);
+  const bool misses_more = is_out_of_order() || (is_new_ && slots_left_ == 0);
   missed_until_ = misses_more ? context_.now : std::max(missed_until_, operations_.last_mishap());
   if (operations_.state() == protocol::DiskState::kOpening) {
     has_opened_late_ = context_.now >= open_by_;

@@ -36,8 +36,7 @@ bool DiskCharge::has_room_for(uint32_t size, uint64_t cleared_pages) const {
 }
 
 bool DiskCharge::fits_beside_pins(uint32_t size) const {
-  return pinned_pages() + pages_for(size) <= capacity_with(pages_for(size)) &&
-         rows_.fits_between_pins(size);
+  return pinned_pages() + pages_for(size) <= capacity_with(pages_for(size));
 }
 
 void DiskCharge::impose() {

@@ -28,11 +28,8 @@ std::vector<DiskRowId> DriveRoom::restore(std::vector<DiskRow>& rows) {
   return overlapped;
 }
 
-bool DriveRoom::allocate(DiskRow& row, bool may_have_tails) {
-  const uint32_t size = row.value.size;
-  std::optional<PageRuns> runs = may_have_tails
-                                     ? allocator_.allocate(padded_pages_for(size))
-                                     : allocator_.allocate_for_one_row(disk_pages_for(size));
+bool DriveRoom::allocate(DiskRow& row) {
+  std::optional<PageRuns> runs = allocator_.allocate(padded_pages_for(row.value.size));
   if (!runs) {
     return false;
   }

@@ -16,7 +16,7 @@ class DriveRoom {
   // whose pages a newer one has are taken out of `rows`, and returned.
   std::vector<DiskRowId> restore(std::vector<DiskRow>& rows);
   // Gives the row its id, runs and tails. False if there is no room now.
-  [[nodiscard]] bool allocate(DiskRow& row, bool may_have_tails);
+  [[nodiscard]] bool allocate(DiskRow& row);
   // Each takes from the row what it gives back.
   void release_pages(DiskRow& row) { allocator_.release(std::exchange(row.runs, {})); }
   void release_places(DiskRow& row);

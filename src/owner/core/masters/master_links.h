@@ -57,9 +57,6 @@ class MasterLinks {
 
   void on_link_up(LinkId link, DialledMaster master, Format format);
   Format format_of(LinkId link) const { return outbox_.format_of(link); }
-  // The shards may have a format before the root has told this owner of it, but not while one of
-  // the masters lacks it.
-  bool may_have_reached(Format format) const;
   void on_link_down(LinkId link);
   FleetSelector& fleet_selector() { return fleet_selector_; }
   const FleetSelector& fleet_selector() const { return fleet_selector_; }
@@ -114,8 +111,6 @@ class MasterLinks {
   void forget_wholeness(GroupId shard) { groups_[raw(shard)].has_been_whole = false; }
   bool is_every_value_readable() const;
   bool can_ask(GroupId shard) const;
-  // Whether the fleet, and the link to the shard's leader, have the format that runs need.
-  bool takes_runs(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
   // The same with or without a lease. Zero only if that link is down, or no leader is known.
@@ -139,7 +134,6 @@ class MasterLinks {
   void send_lazily(GroupId shard, const Request& request);
   void send_to(LinkId link, const protocol::ToMaster& message) { outbox_.send(link, message); }
   void send_to(LinkId link, protocol::ProbeChain probe);
-  bool does_root_speak(Format format) const;  // On the link that `send_to_root` takes now.
   void send_to_root(const protocol::ToMaster& message);
 
   // Tells every master which fleet this owner is of, and asks the same of it.

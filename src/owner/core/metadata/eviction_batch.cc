@@ -12,8 +12,7 @@ void EvictionBatch::send() {
     const auto first = next;
     const GroupId shard = state_.shard_of(first->key);
     protocol::EvictRun run;
-    while (next != evictions_.end() && state_.shard_of(next->key) == shard &&
-           links_.takes_runs(shard) && join(run, *next)) {
+    while (next != evictions_.end() && state_.shard_of(next->key) == shard && join(run, *next)) {
       ++next;
     }
     if (run.blocks.size() > 1) {

@@ -153,7 +153,7 @@ void ShardWrites::send_queued(GroupId id) {
       const auto* put = std::get_if<protocol::Put>(&write);
       return put != nullptr && join(run, *put);
     };
-    if (!shard.queued.empty() && links_.takes_runs(id) && joins(first)) {
+    if (!shard.queued.empty() && joins(first)) {
       while (!shard.queued.empty() && joins(*shard.undecided.at(*shard.queued.begin()).write)) {
         take_queued(shard, 1);
       }

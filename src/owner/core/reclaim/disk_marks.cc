@@ -46,8 +46,7 @@ bool DiskMarks::shows_old_copy() const {
 }
 
 bool DiskMarks::has_heard_every_group() const {
-  return state_.format < protocol::NoteMark::kSince || heard_.size() == state_.settings.shards ||
-         !enforced(Safeguard::kAwaitEveryMark);
+  return heard_.size() == state_.settings.shards || !enforced(Safeguard::kAwaitEveryMark);
 }
 
 std::vector<DiskMark> DiskMarks::for_label() const {
@@ -85,9 +84,7 @@ DiskMark DiskMarks::for_root() const {
 }
 
 bool DiskMarks::can_offer_to(GroupId shard) const {
-  return state_.format >= protocol::NoteMark::kSince && links_.is_prompt(shard) &&
-         links_.format_of(links_.leader(shard)) >= protocol::NoteMark::kSince &&
-         enforced(Safeguard::kMarkOnShards);
+  return links_.is_prompt(shard) && enforced(Safeguard::kMarkOnShards);
 }
 
 std::optional<GroupId> DiskMarks::first_taker(size_t turn) const {

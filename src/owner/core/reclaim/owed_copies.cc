@@ -24,7 +24,7 @@ void OwedCopies::poll() {
     bytes = std::max(bytes, copies_.disk().pinned_footprint_in(DiskStage::kFound));
   }
   // Without a disk, all that it will reclaim has its room in the pool already.
-  copies_.pin_room().set_owed(bytes, has_heard_all || may_be_untold() || !context_.has_disk());
+  copies_.pin_room().set_owed(bytes, has_heard_all || !context_.has_disk());
 }
 
 // A shard may be whole while a former holder's row is the only durable one. And a word counts only
@@ -37,8 +37,7 @@ bool OwedCopies::are_none() const {
     }
     current += word.epoch == links_.epoch(shard) ? 1 : 0;
   }
-  return links_.shards_never_whole() == 0 &&
-         (current == context_.settings.shards || may_be_untold());
+  return links_.shards_never_whole() == 0 && current == context_.settings.shards;
 }
 
 }  // namespace poolkv::owner

@@ -8,8 +8,7 @@ namespace poolkv::owner {
 // What the shards' records still give this run's predecessors: see protocol::Owed. No row can say
 // that, since a value may have been pinned or ended since it was written, and a disk may be unread.
 //
-// A shard that has not spoken may owe anything. Only until an upgrade from 0.3 is finished may a
-// leader never speak. The rows that were found then stand in for its word.
+// A shard that has not spoken may owe anything.
 class OwedCopies {
  public:
   OwedCopies(const Context& context, const MasterLinks& links, const Fleet& fleet, Copies& copies)
@@ -27,8 +26,6 @@ class OwedCopies {
     protocol::Owed owed;
     Epoch epoch{};
   };
-
-  bool may_be_untold() const { return context_.format < protocol::Owed::kSince; }
 
   const Context& context_;
   const MasterLinks& links_;

@@ -45,7 +45,7 @@ class Replicas {
     Alarms::Handle overdue;
   };
 
-  bool may_be_pin(const protocol::Store& store) const;
+  static bool needs_pin_room(const protocol::Store& store);
   bool is_deaf_to(const protocol::Store& store) const;
   bool is_early(const protocol::Store& store) const;
   void keep_for_later(const protocol::Store& store);

@@ -1,0 +1,132 @@
+"""A fleet before format 13 takes no harm from this release, and its way up loses nothing."""
+
+import json
+import time
+
+import pytest
+from old_fleets import (
+    old_tool,
+    pin_with_client,
+    start_as,
+    start_as_new,
+    start_unfinished,
+    stop_with_pools_kept,
+    upgrade_status,
+)
+
+from harness import BIN, KIB, Cluster, Node, complaint, metric, payload, wait_until
+from reboots import Start, contents, cut_power, shut_down
+from released import RELEASE_0_3, RELEASES, use_programs
+
+PINS = {f"pin {number}": payload(number, 16 * KIB) for number in range(40)}
+WAY_UP = "must first be upgraded to release 0.4, up to `poolkv upgrade finish`"
+LONGER_THAN_MASTERS_LISTEN = 6  # Seconds, before they take a fleet for stopped.
+EITHER_RELEASE = pytest.mark.parametrize("release", ["0.3", "0.4"])
+
+
+def start_in_format_12(start_cluster: Start, release: str, **shape: object) -> Cluster:
+    shape = {"owners": 2, "pool_mib": 32, "flags": ("--shards", 2, "--disk", "32MiB")} | shape
+    if release == "0.4":
+        fleet = start_unfinished(start_cluster, **shape)
+    else:
+        fleet = start_cluster(**shape, programs=RELEASE_0_3 / "bin")
+    wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
+    pin_with_client(release, fleet.owners[0], PINS)
+    return fleet
+
+
+def try_as_new(nodes: list[Node]) -> None:
+    start_as_new(nodes)
+    for node in nodes:
+        wait_until(lambda node=node: WAY_UP in node.log(), f"{node.name} says how to go on")
+    time.sleep(LONGER_THAN_MASTERS_LISTEN)
+
+
+def check_unharmed(fleet: Cluster, release: str) -> None:
+    """It serves as before, and can still take the way up."""
+    old_tool(release, fleet, "wait")
+    assert json.loads(old_tool(release, fleet, "upgrade", "status", "--json"))["fleet_format"] == 12
+    later = {"later": b"value"}
+    pin_with_client(release, fleet.owners[0], later)
+    stop_with_pools_kept(fleet)
+    start_as_new(fleet.masters + fleet.owners)
+    assert contents(fleet.owners[1], PINS | later) == PINS | later
+
+
+@EITHER_RELEASE
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_new_masters_leave_a_running_fleet_as_it_is(
+    start_cluster: Start, release: str, count: int
+) -> None:
+    fleet = start_in_format_12(start_cluster, release)
+    masters = fleet.masters[:count]
+    for master in masters:
+        master.crash()
+    try_as_new(masters)
+    if count == 1:
+        assert not masters[0].is_ready()
+        pin_with_client(release, fleet.owners[0], {"meanwhile": b"value"})
+
+    for master in masters:
+        master.crash()
+    start_as(RELEASES[release] / "bin", masters)
+    check_unharmed(fleet, release)
+
+
+@EITHER_RELEASE
+def test_new_owners_leave_their_pools_and_disks_as_they_are(
+    start_cluster: Start, release: str
+) -> None:
+    fleet = start_in_format_12(start_cluster, release, masters=1)
+    for owner in fleet.owners:
+        owner.stop_for_restart()
+    try_as_new(fleet.owners)
+    assert not any(owner.is_ready() for owner in fleet.owners)
+
+    fleet.owners[0].stop_for_restart()
+    fleet.owners[1].crash()
+    start_as(RELEASES[release] / "bin", fleet.owners)
+    check_unharmed(fleet, release)
+    assert all("dropping" not in owner.log() for owner in fleet.owners)
+
+
+def test_an_owner_that_waits_joins_once_0_4_has_finished(start_cluster: Start) -> None:
+    fleet = start_in_format_12(start_cluster, "0.4", masters=1, replicas=1)
+    owner = fleet.owners[0]
+    owner.stop_for_restart()
+    start_as_new([owner])
+    wait_until(lambda: WAY_UP in owner.log(), "it says how to go on")
+    fleet.tool("upgrade", "finish")
+    assert contents(owner, PINS) == PINS
+
+
+def test_the_masters_rise_once_the_last_old_owner_has_stopped(start_cluster: Start) -> None:
+    fleet = start_in_format_12(start_cluster, "0.3", masters=1)
+    fleet.owners[0].stop_for_restart()
+    shut_down(fleet.masters)
+    start_as_new(fleet.owners[:1])
+    try_as_new(fleet.masters)
+    assert upgrade_status(fleet)["fleet_format"] == 12
+    assert "o1" in complaint("poolkv", "upgrade", "finish", "--dir", fleet.dir)
+
+    fleet.owners[1].crash()
+    start_as_new(fleet.owners[1:])
+    assert contents(fleet.owners[1], PINS) == PINS
+
+
+@EITHER_RELEASE
+def test_the_way_up_gives_no_last_copy_away(start_cluster: Start, release: str) -> None:
+    """Bugs 1412 and 1413: not by a removal, nor for an owner that comes without its disk."""
+    fleet = start_in_format_12(start_cluster, release, masters=1, owners=1, replicas=1)
+    (owner,) = fleet.owners
+    shut_down([owner])
+    cut_power(fleet, fleet.masters)
+    start_as_new(fleet.masters)
+    use_programs(owner, BIN)
+    place = owner.argv.index("--disk")
+    owner.restart(owner.argv[:place] + owner.argv[place + 4 :])
+    wait_until(lambda: "has the last copies of" in owner.log(), "it is held back")
+    assert "has the last copies of" in complaint("poolkv", "remove", "o0", "--dir", fleet.dir)
+    owner.crash()
+    owner.restart()
+    assert contents(owner, PINS) == PINS
