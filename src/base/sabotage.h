@@ -137,6 +137,14 @@ enum class Safeguard {
   kSpareFoundPins,     // once their shard has said that they are none.
   kDoubtFailedSyncs,   // What a failed sync has covered is read back.
   kTrustDiskAgain,     // The disk is then as good as before.
+  // Whether a row can be counted on.
+  kCheckUnsyncedRows,  // The rows that no label covers are read when their drive opens.
+  kCountNoBadRows,     // None counts that has failed its read, or whose drive is lost,
+  kProveAfterErrors,   // or that has not been read since its drive erred.
+  kProbeAfterErrors,   // Any error has the drive read,
+  kReportFailedReads,  // and the masters hear at once if that fails.
+  kGuardRestarts,      // No restart leaves copies to files that the next run would not find.
+  kAwaitSlowDisks,     // A new holder whose disk is only slow releases no former one.
   // A value that moves from disk to disk.
   kRetainFormers,       // A holder that is replaced stays a former one,
   kAwaitSync,           // until its successor's row is durable,

@@ -107,8 +107,8 @@ struct Fill {
   // It can exchange values with hardly any other owner: see owner/core/peers/reachability.h.
   HintSince<Format::k13, bool> is_cut_off;
   HintSince<Format::k13, bool> declines_tables;  // This shard should not make it a mirror.
-  // One of its drives does not read, so any of its copies may be out of reach. It fetches them
-  // again by itself, since only it knows which they are.
+  // One of its drives has failed its latest read, so any of its copies may be out of reach. If that
+  // lasts it fetches them again by itself, since only it knows which they are, or is `kStranding`.
   HintSince<Format::k13, bool> is_mending;
 
   bool writes_pins() const { return *durability != Durability::kNone; }

@@ -51,12 +51,14 @@ void Daemon::stop_when_ready_for_restart() {
   if (is_too_soon()) {
     return;
   }
+  bool is_announced = false;
   bool may_stop = false;
+  bool has_fleeting_copies = false;
   bool is_pool_known = false;
   tell([&](Time now) {
-    has_announced_restart_ =
-        is_pool_kept_ && (has_announced_restart_ || core_.announce_restart(now));
-    may_stop = has_announced_restart_ && core_.may_stop_for_restart(now);
+    is_announced = is_pool_kept_ && core_.announce_restart(now);
+    may_stop = is_announced && core_.may_stop_for_restart(now);
+    has_fleeting_copies = !is_announced && core_.has_fleeting_copies();
     is_pool_known = core_.fleet().is_pool_known();
   });
   if (may_stop) {
@@ -68,7 +70,12 @@ void Daemon::stop_when_ready_for_restart() {
         "the restart waits until the masters have heard of the keeper, or the next run would have "
         "to drop the pool. Bring them back");
   }
-  if (!has_announced_restart_) {
+  if (has_fleeting_copies) {
+    spdlog::warn(
+        "stopping in place of the restart, since some values are only on a drive that does not "
+        "sync, where the next run may not find them");
+    begin_drain();
+  } else if (!is_announced) {
     spdlog::warn("a restart cannot keep this pool, since {}",
                  is_pool_kept_ ? "this owner has not joined" : "no keeper holds it");
     begin_drain();

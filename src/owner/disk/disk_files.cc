@@ -260,7 +260,7 @@ Result<> DiskFiles::check_in_place(DiskFile file) {
   struct stat named {};
   if (known.was_cut_short || lstat((path_ / name_of(file)).c_str(), &named) != 0 ||
       named.st_dev != own.st_dev || named.st_ino != own.st_ino) {
-    return Error{ErrorCode::kSystem,
+    return Error{ErrorCode::kInvalidArgument,
                  std::string(name_of(file)) +
                      " has been deleted, moved, hidden by a mount or cut short, so the next start "
                      "would not find its values; put it back, or drain this owner and restart it"};

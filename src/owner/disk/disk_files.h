@@ -35,8 +35,8 @@ class DiskFiles {
   // Gives zeros beyond the file's end.
   Result<> read(DiskFile file, uint64_t offset, MutableByteSpan into) const;
   Result<> write(DiskFile file, uint64_t offset, ByteSpan from) const;
-  // After a failure, all that was written since the last sync must be written again. It also fails
-  // if the next run would not find the file as it is.
+  // After a failure, all that was written since the last sync must be written again. It also fails,
+  // and only then not with `kSystem`, if the next run would not find the file as it is.
   Result<> sync(DiskFile file);
 
  private:

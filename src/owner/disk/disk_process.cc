@@ -43,6 +43,7 @@ using CallKind = DiskChannel::Call::Kind;
 struct CallReply {
   uint64_t number = 0;
   std::string error;
+  bool is_systems = false;  // The error is the system's, and not one that a check has found.
 };
 
 constexpr size_t kLargestCallBytes = 64 * kKiB;
@@ -77,14 +78,17 @@ Result<> move_ranges(const DiskFiles& files, const DiskChannel::Call& call, Muta
   return {};
 }
 
+CallReply reply_of(const Error& error) {
+  return {.error = error.message, .is_systems = error.code == ErrorCode::kSystem};
+}
+
 CallReply reply_of(const Result<>& result) {
-  return {.error = result ? "" : result.error().message};
+  return result ? CallReply{} : reply_of(result.error());
 }
 
 template <class Number>
 CallReply reply_of(const Result<Number>& result) {
-  return result ? CallReply{static_cast<uint64_t>(*result)}
-                : CallReply{.error = result.error().message};
+  return result ? CallReply{static_cast<uint64_t>(*result)} : reply_of(result.error());
 }
 
 CallReply carry_out(const DiskChannel::Call& call, const std::filesystem::path& folder,
@@ -230,7 +234,8 @@ Result<uint64_t> DiskChannel::ask(const Call& call) {
     return Error{ErrorCode::kSystem, "its process, poolkv-disk, has ended; restart this owner"};
   }
   if (!reply->error.empty()) {
-    return Error{ErrorCode::kSystem, reply->error};
+    return Error{reply->is_systems ? ErrorCode::kSystem : ErrorCode::kInvalidArgument,
+                 reply->error};
   }
   return reply->number;
 }

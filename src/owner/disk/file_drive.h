@@ -80,10 +80,12 @@ class FileDrive final : public Drive {
   Result<> lock_files(DiskChannel& disk);
   Result<> reserve_room(DiskChannel& disk);
   Result<DiskContents> open_files(DiskChannel& disk);
+  void drop_torn_rows(std::vector<DiskRow>& rows);
   Result<> sync_files(DiskChannel& disk, const DiskLabel& label);
 
   void read_values(DiskChannel& disk);
   void write_values(DiskChannel& disk);
+  Result<> make_room_for_rows(DiskChannel& disk, const PieceBatch& batch);
   std::vector<DiskCompletion> enter_rows(DiskChannel& disk, const std::vector<ValueIo*>& written);
   void complete(const std::vector<DiskCompletion>& completions);
 
@@ -101,6 +103,7 @@ class FileDrive final : public Drive {
 
   std::mutex mutex_;
   absl::flat_hash_map<DiskOpId, std::shared_ptr<ValueIo>> under_way_;
+  std::optional<std::vector<DiskCompletion>> own_reads_;  // While the opening awaits some.
   IndexWork index_work_;
   std::condition_variable has_index_work_;
   std::atomic<bool> has_index_news_ = false;

@@ -8,7 +8,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
   last_copies_test.cc pin_room_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   mirror_feeds_test.cc reachability_test.cc mirror_reads_test.cc runs_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
-  several_drives_test.cc unequal_drives_test.cc
+  row_trust_test.cc several_drives_test.cc unequal_drives_test.cc
   crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc owners_runs_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
@@ -141,6 +141,10 @@ if(POOLKV_SABOTAGE)
                     SeveralDrives.ANewOne* SeveralDrives.OneThatIsLost* SeveralDrives.NoRemoval*)
   list(APPEND safeguards bear-with-ailing-drives evict-only-charged-rows)
   list(APPEND tests UnequalDrives.ARestartBeside* UnequalDrives.OneThatAilsAgain*)
+  list(APPEND safeguards count-no-bad-rows prove-after-errors prove-inherited-rows probe-after-errors
+                         report-failed-reads guard-restarts await-slow-disks)
+  list(APPEND tests SeveralDrives.* BadRows.AfterAnError* BadRows.AStopReadsTheRows* BadRows.NoRemoval*
+                    BadRows.NoRemoval* BadRows.NoRestart* *.FormerHoldersOutwait*)
   list(APPEND safeguards log-settling)
   list(APPEND tests *.NoFailoverHidesARewritten*)
   list(APPEND safeguards fill-new-disk)

@@ -52,7 +52,7 @@ size_t MemoryDrive::operations_on_pool() const {
 void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
   const auto run = [this, row] {
     for (const owner::PageRun pages : row.runs) {
-      std::ranges::fill(values_in(pages), row.value.id);
+      std::ranges::fill(values_in(pages), loses_writes_ ? WriteId{} : row.value.id);
     }
     clear(row.id);
     rows_.push_back(row);
@@ -65,7 +65,7 @@ void MemoryDrive::write(DiskOpId id, const DiskRow& row, Extent /*from*/) {
 
 void MemoryDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) {
   const auto run = [this, row] {
-    if (row.value.id == unreadable_) {
+    if (fails_reads_ || row.value.id == unreadable_ || row.value.id == never_readable_) {
       return DiskResult::kFailed;
     }
     const auto is_right = [&](owner::PageRun pages) {
@@ -78,8 +78,8 @@ void MemoryDrive::read(DiskOpId id, const DiskRow& row, std::optional<Extent> in
 
 void MemoryDrive::sync(DiskOpId id, const owner::DiskLabel& label) {
   const auto run = [this, label] {
-    if (fails_) {
-      return DiskResult::kFailed;
+    if (sync_result_ != DiskResult::kDone) {
+      return sync_result_;
     }
     label_ = label;
     ++syncs_;

@@ -24,7 +24,11 @@ class MemoryDrive : public owner::Drive {
   void set_fresh(bool is_fresh) { is_fresh_ = is_fresh; }  // It erases nothing, though.
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failing(bool fails) { fails_ = fails; }
+  void set_unreadable(bool fails_reads) { fails_reads_ = fails_reads; }
+  void set_forgetful(bool loses_writes) { loses_writes_ = loses_writes; }  // But not their rows.
+  void set_sync_result(owner::DiskResult result) { sync_result_ = result; }
   void spoil_sector(WriteId value) { unreadable_ = value; }  // Until it is written again.
+  void spoil_every_sector_of(WriteId value) { never_readable_ = value; }
   void damage(WriteId value) { std::ranges::replace(values_by_page_, value, WriteId{}); }
 
   owner::DiskLabel& label() { return label_; }
@@ -62,6 +66,7 @@ class MemoryDrive : public owner::Drive {
   uint64_t syncs_ = 0;
   std::vector<Operation> under_way_;
   WriteId unreadable_;
+  WriteId never_readable_;
   bool is_opening_ = false;
   bool hangs_ = false;
   bool holds_writes_ = false;
@@ -70,6 +75,9 @@ class MemoryDrive : public owner::Drive {
   bool is_fresh_ = false;
   bool is_full_ = false;
   bool fails_ = false;
+  bool fails_reads_ = false;
+  bool loses_writes_ = false;
+  owner::DiskResult sync_result_ = owner::DiskResult::kDone;
 };
 
 }  // namespace poolkv

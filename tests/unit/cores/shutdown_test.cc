@@ -228,6 +228,7 @@ TEST_F(HardStops, AnOwnerWithABadDiskCountsOnOneThatWasClosed) {
   put_more(8);
   put_more(8, /*pin=*/true);
   rig_.drive(1).set_failing(true);
+  rig_.pass(2s);  // Until a sync has shown that.
   ASSERT_TRUE(goes(0));
   ASSERT_TRUE(goes(1, 15s));
   rig_.drive(1).set_failing(false);
@@ -249,10 +250,32 @@ TEST_F(HardStops, AnOwnerWithABadDiskCountsOnNoCopyThatHasRotted) {
 TEST_F(HardStops, AnOwnerWithABadDiskStaysForACopyThatTheClosedOneCouldNotRead) {
   rig_.drive(1).set_failing(true);
   put_more(8);
+  rig_.drive(0).spoil_every_sector_of(rig_.drive(0).row_of(key(1))->value.id);
+  ASSERT_TRUE(goes(0, 15s));
+  EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
+  EXPECT_GE(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 1);
+}
+
+TEST_F(HardStops, AnOwnerWithABadDiskCountsOnACopyThatWasMovedOffABadSector) {
+  rig_.drive(1).set_failing(true);
+  put_more(8);
   rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
   ASSERT_TRUE(goes(0));
+  ASSERT_TRUE(goes(1, 15s));
+  rig_.drive(1).set_unusable(true);
+  rig_.restart(0);
+  rig_.pass(3s);
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(HardStops, AnOwnerWhoseDiskFailsLateStaysForWhatItHadSparedTheClosedOne) {
+  put_more(8);
+  ASSERT_TRUE(goes(0));
+  rig_.drive(1).set_failing(true);
+  rig_.pass(2s);
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));
-  EXPECT_EQ(rig_.owner(1).graceful_stop().last_copies(Urgency::kLastResort), 1);
+  rig_.drive(1).set_failing(false);
+  EXPECT_TRUE(goes(1, 15s, /*is_overdue=*/true));
 }
 
 TEST_F(HardStops, AnOwnerWithABadDiskDoesNotCountOnOneThatWentUnwritten) {
@@ -292,8 +315,10 @@ TEST_F(HardStopsWithKeepers, AnHeirStaysIfSomeCopyCouldNotBeReadBack) {
   rig_.drive(1).set_failing(true);
   put_more(8);
   send_away(1);
-  rig_.drive(0).spoil_sector(rig_.drive(0).row_of(key(1))->value.id);
-  ASSERT_TRUE(goes(0));
+  rig_.drive(0).spoil_every_sector_of(rig_.drive(0).row_of(key(1))->value.id);
+  EXPECT_FALSE(goes(0, 15s));
+  rig_.restart(1, {});
+  ASSERT_TRUE(goes(0, 15s));
   rig_.restart(1, {});
   rig_.pass(1s);
   EXPECT_FALSE(goes(1, 30s, /*is_overdue=*/true));

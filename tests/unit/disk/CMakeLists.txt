@@ -6,6 +6,8 @@ poolkv_test(disk_test SOURCES file_drive_test.cc files_test.cc index_test.cc mai
 if(POOLKV_SABOTAGE)
   set(safeguards erase-only-own-fleets sync-only-in-place)
   set(tests FilesOfADisk.AreErasedOnly* FilesOfADisk.AreNotSynced*)
+  list(APPEND safeguards check-unsynced-rows)
+  list(APPEND tests IndexOnDisk.LeavesOutForGood*)
   list(APPEND safeguards await-witness)
   list(APPEND tests AcknowledgementsTest.*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)

@@ -96,17 +96,17 @@ TEST_F(FilesOfADisk, AreNotSyncedUnlessTheNextRunWouldFindThem) {
   for (const DiskFile file : {DiskFile::kValues, DiskFile::kIndex}) {
     open_and_sync();
     fs::rename(path_of(file), root_ / "away");
-    EXPECT_EQ(sync(), DiskResult::kFailed);
+    EXPECT_EQ(sync(), DiskResult::kMisplaced);
     fs::copy(root_ / "away", path_of(file));
-    EXPECT_EQ(sync(), DiskResult::kFailed);
+    EXPECT_EQ(sync(), DiskResult::kMisplaced);
     fs::rename(root_ / "away", path_of(file));
     EXPECT_EQ(sync(), DiskResult::kDone);
 
     const uint64_t size = fs::file_size(path_of(file));
     fs::resize_file(path_of(file), 0);
-    EXPECT_EQ(sync(), DiskResult::kFailed);
+    EXPECT_EQ(sync(), DiskResult::kMisplaced);
     fs::resize_file(path_of(file), size);
-    EXPECT_EQ(sync(), DiskResult::kFailed);
+    EXPECT_EQ(sync(), DiskResult::kMisplaced);
   }
 }
 

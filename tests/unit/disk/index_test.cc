@@ -63,11 +63,58 @@ TEST_F(IndexOnDisk, SyncsOnlyOnceAFailedClearIsMadeGoodAndKeepsNoRowOfAFailedWri
 }
 
 TEST_F(IndexOnDisk, AWriteDoesNotDependOnTheClearsOfOtherRows) {
+  write_page(9, 9);
   fail_writes_beyond(offset_of(DiskRowId{9}));
   drive_->clear(DiskRowId{9});
   DiskRow row = row_of(1, {0, 100}, {{1, 1}});
   EXPECT_EQ(write(row, {0, 100}), DiskResult::kDone);
   EXPECT_EQ(sync(), DiskResult::kFailed);
+}
+
+TEST_F(IndexOnDisk, NeedsNoRoomToClearARowThatWasNeverWritten) {
+  fail_writes_beyond(offset_of(DiskRowId{9}));
+  drive_->clear(DiskRowId{9});
+  EXPECT_EQ(sync(), DiskResult::kDone);
+}
+
+TEST_F(IndexOnDisk, LeavesOutForGoodTheRowsThatAPowerCutHasTorn) {
+  write_page(1, 1);
+  sync();
+  write_page(2, 2);
+  write_page(3, 3);
+  overwrite(DiskFile::kValues, 2 * kDiskPageBytes, "torn");
+  EXPECT_THAT(rows_found(), ElementsAre(3, 1, 0));
+  close_cleanly();
+  EXPECT_THAT(rows_found(), ElementsAre(3, 1, 0));
+}
+
+TEST_F(IndexOnDisk, LeavesOutATornRowThatWasWrittenAfterItsClosing) {
+  close_cleanly();
+  write_page(1, 1);
+  overwrite(DiskFile::kValues, kDiskPageBytes, "torn");
+  EXPECT_THAT(rows_found(), ElementsAre(0));
+}
+
+// The damaged row stays, which shows that the opening has not read it.
+TEST_F(IndexOnDisk, HasOnlyItsLastRowsReadAfterACrash) {
+  sync();
+  sync();
+  write_page(1, 1);
+  overwrite(DiskFile::kValues, 0, "rot");
+  EXPECT_THAT(rows_found(), ElementsAre(1, 0));
+}
+
+TEST_F(IndexOnDisk, LeavesOutTornRowsThatNameNoSync) {
+  write_page(1, 1);
+  DiskRow newest = open_and_sync().rows.at(0);
+  drive_->clear(DiskRowId{0});
+  sync();
+  const RowBytes merely_counted = encode_row({/*sequence=*/2, newest}, kLabelId);
+  overwrite(DiskFile::kIndex, offset_of(newest.id),
+            {reinterpret_cast<const char*>(merely_counted.data()), merely_counted.size()});
+  EXPECT_THAT(rows_found(), ElementsAre(1));
+  overwrite(DiskFile::kValues, kDiskPageBytes, "torn");
+  EXPECT_THAT(rows_found(), IsEmpty());
 }
 
 TEST_F(IndexOnDisk, HoldsTheLabelOfTheLargestFleet) {
@@ -127,7 +174,7 @@ TEST_F(IndexOnDisk, LeavesOutRowsThatAreDamagedMisplacedOrSenseless) {
   plant(row_of(6, {0, 100}, {{UINT32_MAX, 1}}), 6);
   plant(row_of(7, {0, 100}, {{7, 1}}), 7);
   plant(row_of(5000, {0, 100}, {{8, 1}}), 5000);
-  EXPECT_THAT(rows_found(), ElementsAre(7, 0));
+  EXPECT_THAT(rows_found(), testing::UnorderedElementsAre(7, 0));
 }
 
 TEST_F(IndexOnDisk, NeverBringsBackARowThatARunHasLeftOut) {

@@ -27,8 +27,11 @@ void DiskScrubber::poll(uint64_t rate, bool do_loads_wait) {
   if (is_checking_ || !operations_.takes_work()) {
     return;
   }
-  if (operations_.has_failed_latest_read()) {
+  const bool is_suspect = operations_.evidence().wants_probe() || operations_.has_trouble_syncing();
+  if (is_suspect && enforced(Safeguard::kProbeAfterErrors)) {
     probe();
+  }
+  if (is_checking_ || operations_.has_failed_latest_read()) {
     return;
   }
   const Time resumes = resumes_ + (do_loads_wait ? kDiskScrubYieldsFor : Duration{});

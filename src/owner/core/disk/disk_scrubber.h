@@ -6,7 +6,8 @@
 namespace poolkv::owner {
 
 // Reads one drive's copies in paced laps, so that one which has gone bad is repaired before its
-// twin does too. After an error it only probes, until some read succeeds.
+// twin does too. Any error, and a sync that hangs, also has it probe the drive, at any rate, until
+// some read succeeds.
 class DiskScrubber {
  public:
   DiskScrubber(Context& context, DiskCopies& disk, DriveId drive, DriveOperations& operations,

@@ -33,6 +33,7 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   if (!entry) {
     latest_sync_took_ = context_.now - std::exchange(syncing_since_, {}).value_or(context_.now);
     unsynced_.on_synced(completion.result);
+    is_misplaced_ = completion.result == DiskResult::kMisplaced;
     has_failed_latest_sync_ = completion.result != DiskResult::kDone;
     unsynced_since_ = has_failed_latest_sync_ ? unsynced_since_ : std::nullopt;
     count(Kind::kSync, 0, completion.result);
@@ -49,7 +50,9 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   if (operation.is_overdue || (is_write && has_failed)) {
     last_mishap_ = context_.now;
   }
-  copy.is_proven |= completion.result == DiskResult::kDone;
+  if (completion.result == DiskResult::kDone) {
+    is_write ? evidence_.on_written(copy) : evidence_.on_read(copy);
+  }
   if (is_write) {
     copy.row.hash = completion.hash;
     unsynced_.on_written(operation.slot);
@@ -188,6 +191,7 @@ void DriveOperations::count(Kind kind, uint32_t size, DiskResult result) {
   } else if (!is_fault_of_pool) {
     ++counts.errors;
     ++errors_;
+    evidence_.on_error();
     fails_until_ = context_.now + kDiskFailsFor;
   }
 }

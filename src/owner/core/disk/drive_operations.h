@@ -5,6 +5,7 @@
 
 #include "owner/core/disk/disk_copies.h"
 #include "owner/core/disk/drive_health.h"
+#include "owner/core/disk/read_evidence.h"
 #include "owner/core/disk/unsynced_writes.h"
 
 namespace poolkv::owner {
@@ -39,6 +40,10 @@ class DriveOperations {
   protocol::DiskState state() const;  // For the operator.
   UnsyncedWrites& unsynced() { return unsynced_; }
   const UnsyncedWrites& unsynced() const { return unsynced_; }
+  ReadEvidence& evidence() { return evidence_; }
+  const ReadEvidence& evidence() const { return evidence_; }
+  // Its latest sync has found its files deleted or moved, so the next run would not find them.
+  bool is_misplaced() const { return is_misplaced_; }
   // While an overdue operation has not ended, nothing should begin that can wait.
   bool takes_work() const { return state_ == protocol::DiskState::kWorking && overdue_ == 0; }
   // A drive may be far behind with its writes, and still read well.
@@ -87,6 +92,8 @@ class DriveOperations {
   std::map<DiskOpId, Operation> under_way_;
   DiskOpId last_id_{};  // Zero is left for the label's syncs, of which there is one at a time.
   UnsyncedWrites unsynced_;
+  ReadEvidence evidence_;
+  bool is_misplaced_ = false;
   std::optional<Time> syncing_since_;
   std::optional<Time> unsynced_since_;  // When the first sync after the last good one began.
   bool has_failed_latest_sync_ = false;

@@ -19,10 +19,10 @@ std::vector<DiskRowId> DriveRoom::restore(std::vector<DiskRow>& rows) {
     return false;
   });
   places_ = static_cast<uint32_t>(is_used.size());
-  free_places_.clear();
-  for (uint32_t place = places_; place-- > 0;) {
+  free_places_ = {};
+  for (uint32_t place = 0; place < places_; ++place) {
     if (!is_used[place]) {
-      free_places_.push_back(static_cast<DiskRowId>(place));
+      free_places_.push(static_cast<DiskRowId>(place));
     }
   }
   return overlapped;
@@ -36,24 +36,29 @@ bool DriveRoom::allocate(DiskRow& row) {
   // Only a drive that is overcharged can run out of places.
   const size_t places = 1 + tails_for(runs->size());
   while (free_places_.size() < places && places_ < pages_) {
-    free_places_.push_back(static_cast<DiskRowId>(places_++));
+    free_places_.push(static_cast<DiskRowId>(places_++));
   }
   if (free_places_.size() < places) {
     allocator_.release(*runs);
     return false;
   }
-  row.id = free_places_.back();
+  const auto take_place = [&] {
+    const DiskRowId place = free_places_.top();
+    free_places_.pop();
+    return place;
+  };
+  row.id = take_place();
   row.runs = *std::move(runs);
-  row.tails.assign(free_places_.end() - static_cast<ptrdiff_t>(places), free_places_.end() - 1);
-  free_places_.resize(free_places_.size() - places);
+  row.tails.resize(places - 1);
+  std::ranges::generate(row.tails, take_place);
   return true;
 }
 
 void DriveRoom::release_places(DiskRow& row) {
   for (const DiskRowId tail : std::exchange(row.tails, {})) {
-    free_places_.push_back(tail);
+    free_places_.push(tail);
   }
-  free_places_.push_back(row.id);
+  free_places_.push(row.id);
 }
 
 }  // namespace poolkv::owner

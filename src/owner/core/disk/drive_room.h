@@ -1,5 +1,7 @@
 #pragma once
 
+#include <queue>
+
 #include "owner/core/disk/page_allocator.h"
 
 namespace poolkv::owner {
@@ -25,7 +27,8 @@ class DriveRoom {
   uint32_t pages_;
   PageAllocator allocator_;
   uint32_t places_ = 0;  // Those beyond have never been used.
-  std::vector<DiskRowId> free_places_;
+  // The lowest goes first, since a full filesystem may have no room for the others.
+  std::priority_queue<DiskRowId, std::vector<DiskRowId>, std::greater<>> free_places_;
 };
 
 }  // namespace poolkv::owner

@@ -18,9 +18,12 @@ class UnsyncedWrites {
   std::optional<DiskSlot> take_doubted();
   void on_read_back(DiskSlot row, bool is_settled);
 
-  bool is_durable(DiskSlot row) const {
-    return are_trusted() && !written_.contains(row) && !covered_.contains(row);
+  // Whether a good sync has covered it, whatever has become of later ones.
+  bool was_synced(DiskSlot row) const {
+    return !written_.contains(row) && !covered_.contains(row) && !doubted_.contains(row) &&
+           !due_.contains(row);
   }
+  bool is_durable(DiskSlot row) const { return are_trusted() && was_synced(row); }
   // Whether the next good sync would leave every copy durable.
   bool are_trusted() const {
     return !has_failed_ && doubted_.empty() && due_.empty() && being_read_ == 0;

@@ -29,7 +29,7 @@ void SpareRows::poll() {
 }
 
 bool SpareRows::is_bad(const DiskCopy& row) const {
-  return row.is_unreadable || tier_.operations().of(row.drive).is_lost();
+  return tier_.trust().judge(row) == RowTrust::Verdict::kBad;
 }
 
 // Not a copy that has been cleared, since the sweep for those may have passed the spare.
@@ -46,7 +46,7 @@ bool SpareRows::try_settle(DiskCopy& spare) {
   if (is_bad(*copy)) {
     return !may_replace(spare, *copy) || try_check(spare);
   }
-  if (!copy->is_proven) {
+  if (tier_.trust().judge(*copy) == RowTrust::Verdict::kUnproven) {
     return try_check(*copy);
   }
   if (!copy->is_found() && tier_.is_working(*copy) &&

@@ -5,7 +5,7 @@
 namespace poolkv::owner {
 
 // Decides between the rows of a value that has several, and never without having seen the bytes. A
-// spare ends once the value's copy has been written or read by this run, and is durable. If that
+// spare ends once the value's copy is good, by RowTrust, and durable. If that
 // copy is bad or its drive is lost, a spare that has just been read takes its place.
 class SpareRows {
  public:

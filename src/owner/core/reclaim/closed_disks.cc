@@ -50,7 +50,7 @@ void ClosedDisks::find_wanted(Incarnation holder, Disk& disk) const {
     const WriteId value = copy.value.id;
     const bool is_shared =
         copy.role == Role::kSaved && !copy.ended && protocol::names(copy.holders, holder);
-    if (is_shared && !(spares_written && is_written(value)) &&
+    if (is_shared && !(spares_written && tier_.trust().counts(value)) &&
         disk.is_good.emplace(value, false).second) {
       disk.wanted.insert(value);
     }
@@ -67,7 +67,7 @@ bool ClosedDisks::can_count_on(Incarnation holder, const protocol::Value& value)
   const protocol::Member* self = fleet_.find(context_.self);
   const bool may_be_late = self == nullptr || *self->pool->shares_unread ||
                            (disk != disks_.end() && disk->second.late.contains(value.id));
-  return has_read(holder, value.id) || (!was_wanted && is_written(value.id)) ||
+  return has_read(holder, value.id) || (!was_wanted && tier_.trust().counts(value.id)) ||
          (!may_be_late && was_read_for_pool(*member)) || !enforced(Safeguard::kReadBackForOthers);
 }
 
@@ -102,11 +102,6 @@ bool ClosedDisks::is_own_disk_well() const {
 
 bool ClosedDisks::was_read_for_pool(const protocol::Member& holder) const {
   return std::ranges::count(*holder.pool->read_for, name_) > 0;
-}
-
-bool ClosedDisks::is_written(WriteId value) const {
-  const DiskCopy* copy = copies_.disk().find(value);
-  return copy != nullptr && copy->is_saved();
 }
 
 }  // namespace poolkv::owner

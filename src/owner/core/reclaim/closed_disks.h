@@ -44,7 +44,6 @@ class ClosedDisks {
   void find_wanted(Incarnation holder, Disk& disk) const;
   bool shares_late_value_with(Incarnation holder) const;
   bool was_read_for_pool(const protocol::Member& holder) const;
-  bool is_written(WriteId value) const;
 
   Context& context_;
   Fleet& fleet_;

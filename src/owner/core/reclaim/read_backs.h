@@ -28,6 +28,7 @@ class ReadBacks {
     Time heard_at;
     Time asked_at = Time::min();
     std::vector<WriteId> to_read;
+    std::vector<WriteId> to_read_again;  // Once all is written.
     size_t being_read = 0;
     protocol::Closing question;
     bool is_content = false;
@@ -35,7 +36,9 @@ class ReadBacks {
     bool spares_none = false;
     bool has_unread = false;
 
-    bool is_being_served() const { return being_read > 0 || !to_read.empty(); }
+    bool is_being_served() const {
+      return being_read > 0 || !to_read.empty() || !to_read_again.empty();
+    }
   };
 
   void find_partners();

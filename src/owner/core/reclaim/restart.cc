@@ -1,5 +1,7 @@
 #include "owner/core/reclaim/restart.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -13,6 +15,9 @@ constexpr Duration kTimeToClose = 400ms;  // A disk that stays open is only in d
 }  // namespace
 
 bool Restart::announce() {
+  if (tier_.has_fleeting_copies() && enforced(Safeguard::kGuardRestarts)) {
+    return false;
+  }
   if (is_announced()) {
     return true;
   }
@@ -30,6 +35,12 @@ bool Restart::announce() {
   until_ = context_.now + kTimeToCommit;
   fleet_.want_news();
   return true;
+}
+
+void Restart::call_off() {
+  if (std::exchange(stage_, Stage::kServing) == Stage::kResigned) {
+    disk_.reopen();
+  }
 }
 
 void Restart::step() {

@@ -9,12 +9,13 @@ namespace poolkv::owner {
 // as long as the root has not heard of the pool, since a successor would have to drop that.
 class Restart {
  public:
-  Restart(const Context& context, Fleet& fleet, KeptDisk& disk)
-      : context_(context), fleet_(fleet), disk_(disk) {}
+  Restart(const Context& context, Fleet& fleet, const DiskTier& tier, KeptDisk& disk)
+      : context_(context), fleet_(fleet), tier_(tier), disk_(disk) {}
 
-  // False if no successor could reclaim anything. The owner must then drain.
+  // False if no successor could reclaim the pool, or some copy on the disk. The owner must then
+  // drain. The closing sync may be the first to show that, so call it until the owner stops.
   [[nodiscard]] bool announce();
-  void call_off() { stage_ = Stage::kServing; }
+  void call_off();
   bool is_announced() const { return stage_ != Stage::kServing; }
   void step();
   bool may_stop(Time now) const;
@@ -24,6 +25,7 @@ class Restart {
 
   const Context& context_;
   Fleet& fleet_;
+  const DiskTier& tier_;
   KeptDisk& disk_;
   Stage stage_ = Stage::kServing;
   Time until_;  // When the stage ends.

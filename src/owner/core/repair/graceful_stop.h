@@ -31,11 +31,12 @@ class GracefulStop {
   };
 
   GracefulStop(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier,
-               const ClosedDisks& closed_disks)
+               DiskTier& tier, const ClosedDisks& closed_disks)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         verifier_(verifier),
+        tier_(tier),
         closed_disks_(closed_disks) {}
 
   // Once the masters have been asked to move its values away. While it means to leave them on its
@@ -55,8 +56,9 @@ class GracefulStop {
   bool is_drained() const;
   // Whether any copy is saved here, may yet be inherited, or is offered to an undecided write.
   bool is_or_may_be_holder() const;
-  // How many copies in memory are saved or undecided, and are not on the disk.
+  // How many copies in memory are saved or undecided, and have no row that counts.
   size_t unwritten() const;
+  void prove_unwritten();  // Has those rows read that would then count.
   // How many values might end with it, if it went on no more than that urgency allows.
   size_t last_copies(Urgency urgency = Urgency::kOverdue) const;
 
@@ -91,6 +93,7 @@ class GracefulStop {
   bool is_unwritten(const Copy& copy) const;
   bool is_offered(size_t place) const;
   bool may_yet_move(size_t place) const;
+  bool is_beyond_help(WriteId value) const;
   bool may_be_last(size_t place, Urgency urgency) const;
   bool has_word_of(Incarnation holder, WriteId value) const;
 
@@ -98,6 +101,7 @@ class GracefulStop {
   Fleet& fleet_;
   Copies& copies_;
   Verifier& verifier_;
+  DiskTier& tier_;
   const ClosedDisks& closed_disks_;
   Stage stage_ = Stage::kServing;
   Time began_;

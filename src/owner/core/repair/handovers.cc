@@ -7,12 +7,6 @@ namespace poolkv::owner {
 
 using protocol::RowState;
 
-namespace {
-
-constexpr size_t kRowsProvenAtOnce = 32;
-
-}  // namespace
-
 void Handovers::on_asked(GroupId shard, const protocol::AskSynced& question) {
   if (const std::optional<RowState> state = state_as_holder(question)) {
     links_.send_soon(shard,
@@ -27,17 +21,14 @@ std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& qu
     lost_copy_reports_.ask_shard(question.key);
     return std::nullopt;
   }
-  if (tier_.has_synced(value) || !enforced(Safeguard::kAwaitSync)) {
+  if (tier_.trust().counts_durably(value) || !enforced(Safeguard::kAwaitSync)) {
     return RowState::kSynced;
   }
   if (!tier_.can_sync()) {
-    return is_disk_about_to_open() ? std::nullopt : std::optional(RowState::kUnwritable);
-  }
-  if (DiskCopy* row = copies_.disk().find(value)) {
-    prove(*row);
-    return std::nullopt;
+    return may_disk_yet_work() ? std::nullopt : std::optional(RowState::kUnwritable);
   }
   if (!copies_.is_only_in_memory(value)) {
+    tier_.trust().prove(value);
     return std::nullopt;
   }
   const Hold copy = copies_.find(value);
@@ -51,18 +42,18 @@ std::optional<RowState> Handovers::state_as_holder(const protocol::AskSynced& qu
   return std::nullopt;
 }
 
-// An heir claims an unpinned row unread, though a power cut may have kept it without its pages.
-void Handovers::prove(DiskCopy& row) {
-  if (row.is_saved() && !row.is_proven && !row.is_unreadable && row.operations == 0 &&
-      tier_.is_working(row) && rows_being_proven_[raw(row.drive)] < kRowsProvenAtOnce) {
-    ++rows_being_proven_[raw(row.drive)];
-    tier_.check(row, [this, drive = row.drive] { --rows_being_proven_[raw(drive)]; });
-  }
-}
-
-bool Handovers::is_disk_about_to_open() const {
-  return tier_.operations().state() == protocol::DiskState::kOpening &&
-         context_.now < began_.value_or(context_.now) + kLongestWaitForDurability;
+// A drive that is opening or stalled may only be slow. But one that hangs for good must not keep
+// every drain and every heir waiting.
+bool Handovers::may_disk_yet_work() const {
+  const auto may_yet_work = [&](DriveId id) {
+    using enum protocol::DiskState;
+    const protocol::DiskState state = tier_.operations().of(id).state();
+    const std::chrono::seconds opening(context_.drives[raw(id)]->pages() / kPagesOpenedPerSecond);
+    return state != kFailing && state != kUnusable &&
+           context_.now < could_sync_at_.value_or(context_.now) + opening + kLongestWaitForDisk;
+  };
+  return std::ranges::any_of(tier_.operations().ids(), may_yet_work) &&
+         enforced(Safeguard::kAwaitSlowDisks);
 }
 
 // Until the reclaim is over, the row may be on a disk that has not been read. The heir has then
@@ -127,7 +118,9 @@ void Handovers::claim(WriteId value, Former& former) {
 }
 
 void Handovers::poll() {
-  began_ = began_.value_or(context_.now);
+  if (!could_sync_at_ || tier_.can_sync()) {
+    could_sync_at_ = context_.now;
+  }
   if (reclaimer_.is_over()) {
     lost_copy_reports_.await_no_rows();
   }

@@ -43,8 +43,7 @@ class Handovers {
   };
 
   std::optional<protocol::RowState> state_as_holder(const protocol::AskSynced& question);
-  void prove(DiskCopy& row);
-  bool is_disk_about_to_open() const;
+  bool may_disk_yet_work() const;
   void claim(WriteId value, Former& former);
 
   const Context& context_;
@@ -56,8 +55,7 @@ class Handovers {
   Claims claims_;
   // Those with a row, and those whose row may be on a disk that has not been read.
   absl::btree_map<std::pair<GroupId, WriteId>, Former> formers_;
-  std::array<size_t, kMostDrives> rows_being_proven_{};
-  std::optional<Time> began_;
+  std::optional<Time> could_sync_at_;  // Or else when this run began.
 };
 
 }  // namespace poolkv::owner

@@ -1,0 +1,184 @@
+// Nothing that gives a good copy up counts on a row that its owner has reason to doubt.
+#include <gtest/gtest.h>
+
+#include "unit/cores/hard_stops.h"
+
+namespace poolkv {
+namespace {
+
+using owner::DiskResult;
+
+class BadRows : public HardStops {
+ protected:
+  explicit BadRows(size_t owners = 2) : HardStops(owners, /*has_keepers=*/true) {
+    rig_.pass(3s);  // Until the root has heard that the disks are in use.
+    for (size_t host = 0; host < owners; ++host) {
+      rig_.owner(host).set_scrub_rate(0);
+    }
+  }
+
+  protocol::Member member(size_t host) {
+    return rig_.master().status(rig_.now()).owners.at(host).member;
+  }
+  void order(protocol::Action action, size_t host) {
+    rig_.give({.action = action, .name = member(host).identity.name, .nonce = ++nonce_});
+  }
+  protocol::DiskReport disk(size_t host) { return *rig_.owner(host).report(rig_.now()).disk; }
+
+  void lose_second_owner() {
+    rig_.end(1);
+    rig_.pass(2 * protocol::kSilentAfter);
+  }
+  void fail_a_sync() {
+    const uint64_t errors = disk(0).errors;
+    rig_.drive(0).set_sync_result(DiskResult::kFailed);
+    ASSERT_TRUE(within(2s, [&] { return disk(0).errors > errors; }));
+    rig_.drive(0).set_sync_result(DiskResult::kDone);
+    rig_.pass(2s);
+  }
+  void boot_first_owner() {
+    rig_.lose_pool(0);
+    rig_.pass(3s);
+  }
+
+  uint64_t nonce_ = 0;
+};
+
+TEST_F(BadRows, AStopCountsOnNoDriveThatDoesNotRead) {
+  put_more(8, /*pin=*/true);
+  lose_second_owner();
+  rig_.owner(0).set_scrub_rate(32 * kMiB);
+  rig_.drive(0).set_unreadable(true);
+  rig_.pass(15s);
+  EXPECT_FALSE(goes(0, 40s, /*is_overdue=*/true));
+  rig_.drive(0).set_unreadable(false);
+  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
+  boot_first_owner();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(BadRows, AfterAnErrorAStopReadsItsRowsAndWritesTheBadOnesAgain) {
+  put_more(8);
+  fail_a_sync();
+  lose_second_owner();
+  for (uint64_t number = 1; number <= last_; ++number) {
+    rig_.drive(0).damage(rig_.drive(0).row_of(key(number))->value.id);
+  }
+  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
+  boot_first_owner();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(BadRows, AStopReadsTheRowsThatItHasInherited) {
+  put_more(8);
+  rig_.drive(0).damage(rig_.drive(0).row_of(key(1))->value.id);
+  rig_.restart(0, {});
+  rig_.owner(0).set_scrub_rate(0);
+  rig_.pass(3s);
+  lose_second_owner();
+  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
+  boot_first_owner();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(BadRows, AStopReadsNothingThatItHasWrittenToAFaultlessDrive) {
+  put_more(8);
+  const uint64_t before = disk(0).read_bytes;
+  ASSERT_TRUE(goes(0));
+  EXPECT_EQ(disk(0).read_bytes, before);
+}
+
+TEST_F(BadRows, NoOtherHolderCountsOnADriveThatLosesItsWrites) {
+  rig_.drive(0).set_forgetful(true);
+  rig_.drive(1).set_failing(true);
+  put_more(8, /*pin=*/true);
+  stop_both();
+  ASSERT_TRUE(goes(0, 40s, /*is_overdue=*/true)) << "on the word of the other, which runs";
+  EXPECT_FALSE(goes(1, 40s, /*is_overdue=*/true));
+}
+
+TEST_F(BadRows, AStopWaitsForNoCopyThatItCannotRead) {
+  put_more(2 * kInAPool);
+  lose_second_owner();
+  rig_.restart(0, {});
+  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
+  boot_first_owner();  // So all is only on the disk.
+  rig_.drive(0).set_failing(true);
+  rig_.pass(2s);
+  ASSERT_TRUE(goes(0, 20s, /*is_overdue=*/true));
+  rig_.drive(0).set_failing(false);
+  boot_first_owner();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(BadRows, NoRemovalCountsOnADriveThatHasJustDied) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_failing(true);
+  ASSERT_TRUE(within(2s, [&] { return disk(0).errors > 0; }));
+  rig_.pass(2 * protocol::kRenewalInterval);
+  order(protocol::Action::kRemoveOwner, 1);
+  rig_.pass(15s);
+  EXPECT_NE(member(1).state, protocol::OwnerState::kRemoved);
+}
+
+TEST_F(BadRows, NoRemovalCountsOnAnIdleDriveThatHangs) {
+  put_more(2 * kInAPool);
+  rig_.drive(0).set_hanging(true);
+  rig_.pass(15s);
+  order(protocol::Action::kRemoveOwner, 1);
+  rig_.pass(15s);
+  EXPECT_NE(member(1).state, protocol::OwnerState::kRemoved);
+}
+
+TEST_F(BadRows, NoRestartLeavesCopiesToDeletedFiles) {
+  put_more(2 * kInAPool);
+  ASSERT_TRUE(rig_.owner(0).announce_restart(rig_.now()));
+  rig_.drive(0).set_sync_result(DiskResult::kMisplaced);
+  ASSERT_TRUE(within(3s, [&] {
+    const bool is_refused = !rig_.owner(0).announce_restart(rig_.now());
+    EXPECT_TRUE(is_refused || !rig_.owner(0).may_stop_for_restart(rig_.now()));
+    return is_refused;
+  }));
+  EXPECT_TRUE(goes(0, 30s, /*is_overdue=*/true)) << "on the other holder's word";
+}
+
+TEST_F(BadRows, ARestartGoesOnBesideADriveThatOnlyFailsItsSyncs) {
+  put_more(2 * kInAPool);
+  rig_.pass(2s);
+  rig_.drive(0).set_sync_result(DiskResult::kFailed);
+  rig_.pass(15s);
+  send_away(0);
+}
+
+class BadRowsAmongFour : public BadRows {
+ protected:
+  BadRowsAmongFour() : BadRows(4) {}
+};
+
+TEST_F(BadRowsAmongFour, FormerHoldersOutwaitDisksThatAreSlowToOpen) {
+  std::vector<size_t> holders;
+  std::vector<size_t> targets;
+  for (size_t host = 0; host < 4; ++host) {
+    (rig_.drive(host).rows().empty() ? targets : holders).push_back(host);
+  }
+  for (const size_t host : targets) {
+    rig_.drive(host).set_hanging(true);
+    rig_.lose_pool(host);
+  }
+  rig_.pass(8s);
+  for (const size_t host : holders) {
+    order(protocol::Action::kDrainOwner, host);
+  }
+  rig_.pass(30s);
+  for (const size_t host : holders) {
+    EXPECT_EQ(rig_.owner(host).copies().disk().count(owner::DiskStage::kFormer), 1);
+  }
+  for (const size_t host : targets) {
+    rig_.drive(host).set_hanging(false);
+  }
+  const auto is_released = [&](size_t host) { return rig_.drive(host).rows().empty(); };
+  EXPECT_TRUE(within(10s, [&] { return std::ranges::all_of(holders, is_released); }));
+}
+
+}  // namespace
+}  // namespace poolkv
