@@ -27,12 +27,15 @@ void Nemesis::strike_at_owner_disks() {
 }
 
 void Nemesis::hinder_drive(OwnerProcess& owner) {
-  const std::array<std::pair<std::string, OwnerDrive::Faults>, 6> kinds{{
+  const std::array<std::pair<std::string, OwnerDrive::Faults>, 9> kinds{{
       {"unusable", {.is_unusable = true}},
       {"hung", {.is_hung = true}},
       {"full", {.is_full = true}},
       {"slow", {.longest_step = world_.chance(0.5) ? 50ms : 3s}},
       {"failing", {.errors = world_.random.fraction()}},
+      {"unreadable", {.fails_reads = true}},
+      {"unsyncable", {.fails_syncs = true}},
+      {"sync-holding", {.holds_syncs = true}},
       {"forgetful", {.lost_writes = 0.3}},
   }};
   const auto& [kind, faults] = kinds[world_.random.below(kinds.size())];

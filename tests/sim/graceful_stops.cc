@@ -3,6 +3,18 @@
 
 namespace poolkv::sim {
 
+namespace {
+
+// No harm to a row is an excuse if the owner was warned of it, and has the bytes in memory.
+bool ignores_harm(OwnerProcess& leaver, const protocol::Value& value) {
+  const owner::Copies& copies = leaver.core().copies();
+  const owner::DiskCopy* row = copies.disk().find(value.id);
+  return copies.is_saved_in_memory(value.id) &&
+         (row == nullptr || leaver.disk()->is_bad_after_warning(*row));
+}
+
+}  // namespace
+
 // The last owner may evict what it has no room for, but no value may leave with the others. Their
 // disks may keep those that are not pinned.
 void Simulation::drain_all_but_one() {
@@ -87,7 +99,8 @@ bool Simulation::lets_go(OwnerProcess& leaver, bool must_move_pins) {
       }
     }
     world_.require(keepers.size() != 1 || keepers.front() != &leaver ||
-                       (leaves_on_disk(leaver, record.value) && !(record.pinned && must_move_pins)),
+                       (leaves_on_disk(leaver, record.value) &&
+                        !ignores_harm(leaver, record.value) && !(record.pinned && must_move_pins)),
                    leaver.name() + " goes with the last good copy of " + to_hex(record.value.key));
   });
   return true;

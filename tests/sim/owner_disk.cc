@@ -53,6 +53,11 @@ bool OwnerDisk::is_intact(const owner::DiskCopy& copy) const {
   return listed_.at(raw(copy.drive))->image().is_intact(copy.row);
 }
 
+bool OwnerDisk::is_bad_after_warning(const owner::DiskCopy& copy) const {
+  const OwnerDrive& drive = *listed_.at(raw(copy.drive));
+  return drive.has_shown_harm() && (drive.faults.fails_reads || !is_intact(copy));
+}
+
 bool OwnerDisk::keeps(WriteId value) const {
   return std::ranges::any_of(drives_, [&](const OwnerDrive& drive) { return drive.keeps(value); });
 }

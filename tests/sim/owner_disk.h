@@ -21,6 +21,8 @@ class OwnerDisk {
   // Those that the present run uses.
   std::vector<const OwnerDrive*> in_use() const;
   bool is_intact(const owner::DiskCopy& copy) const;
+  // Whether a read of it would fail, on a drive that has given the present run cause to try one.
+  bool is_bad_after_warning(const owner::DiskCopy& copy) const;
 
   bool is_fresh() const { return std::ranges::any_of(drives_, &OwnerDrive::is_fresh); }
   bool keeps(WriteId value) const;
