@@ -20,8 +20,8 @@ The test is `test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_addre
 **The third fix.** A master that had been down through a replacement claimed an empty disk of the same name at the old address, in its first moment. It now speaks first only while it is in step with the root's leader,
 or once it has tried to be for 5 s. That delays a roll call by as much, if an empty disk's own list names no master that runs. The test is `test_nor_does_a_master_that_was_down_while_that_address_was_left`.
 
-**Still open.** Such a master that hears no other for 5 s claims the disk. It hears the same as one whose peer has come back on an empty disk with an outdated list, and a roll call needs that disk.
-`test_nor_does_it_if_it_hears_no_other_master` is expected to fail. Fleets with credentials of their own are safe.
+**The fourth fix.** Such a master that heard no other for 5 s still claimed the disk. That exception is gone, so only a master in step with the root's leader speaks first. The test is `test_nor_does_it_if_it_hears_no_other_master`.
+While the root has no leader, an empty disk whose own list names no master that runs now waits until its list is corrected.
 
 **What does not go wrong, by reading.** A master learns former addresses from the root, so it has its cluster id by then, and the other fleet refuses it. An owner takes news only from its own fleet,
 and a former address counts for nothing when it chooses a fleet or leaves one. An empty disk whose own `--masters` lead to another fleet still takes that one's id: nothing else tells it where it belongs.

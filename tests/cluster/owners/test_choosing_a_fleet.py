@@ -8,7 +8,7 @@ from roll_calls import paused
 
 from harness import Node, put_eventually, read, wait_until
 from hosts import Hosts, master_address, masters_at
-from known_bugs import known_bug, promise, throughout
+from known_bugs import throughout
 
 OURS = masters_at("m0", "m1", "m2")
 STRAY = {"m0": OURS["m0"]}
@@ -178,10 +178,8 @@ def test_nor_does_a_master_that_was_down_while_that_address_was_left(hosts: Host
     assert not (newcomer.data_dir / "cluster-id").exists()
 
 
-@known_bug(132)
 def test_nor_does_it_if_it_hears_no_other_master(hosts: Hosts) -> None:
     former, newcomer = miss_a_replacement(hosts)
     with paused(former.masters("a2", *"bde")):
         former.start("c")
-        with promise():
-            throughout(lambda: not (newcomer.data_dir / "cluster-id").exists())
+        throughout(lambda: not (newcomer.data_dir / "cluster-id").exists())
