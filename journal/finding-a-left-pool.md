@@ -1,5 +1,7 @@
 # Finding a pool that a setting has left behind
 
+Release 0.5 has [dropped the search and the notes](only-format-13.md#a-pool-whose-keeper-is-not-on-record). The root's guard remains.
+
 ## The problem
 
 An owner that misses its keeper registers a new pool, and the masters give the kept one up. Three bugs had that cause.

@@ -1,6 +1,6 @@
 # Bug 1290: release 0.3 did not note where its keeper was
 
-**Found by** listing what [the proofs before format 13](../finding-a-left-pool.md#before-format-13) cannot tell. It is open.
+**Found by** listing what [the proofs before format 13](../finding-a-left-pool.md#before-format-13) cannot tell.
 
 **What it takes.** All of these, and a value is lost only if all its holders do the same.
 
@@ -18,4 +18,9 @@ The pair for an earlier socket is alike: 0.3's record names no run, so the one t
 | Infer nothing from what 0.3 has left. | No loss remains. But each such container would wait after a plain stop under masters of 0.3, and for an operator after a power cut. |
 | Compare more times, and look for the socket that a crash leaves. | It would catch some returns to an earlier socket, and neither pair. |
 
-**The test.** `test_a_keeper_that_0_3_had_at_an_unusual_path_is_noticed[second]` is the first host. `test_an_owner_whose_keeper_has_crashed_too_joins_unattended` is a crash with unchanged settings.
+**The test.** `test_a_keeper_that_0_3_had_at_an_unusual_path_is_noticed[second]` is the first host.
+
+## Closed in 0.5
+
+The first option was taken, since [no owner runs under masters of 0.3 any more](../only-format-13.md). Only a fleet that comes straight from a crash or a power cut now waits for an operator, once.
+`test_an_operator_can_say_that_the_pool_is_gone` is the second host.

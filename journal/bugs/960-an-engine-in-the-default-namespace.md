@@ -9,3 +9,5 @@
 **The fix.** There is no fallback. Such an engine misses, logs why, and asks again every 5 s. A clear asks at once, and fails if there is still no room.
 
 **The test.** `test_an_engine_misses_until_the_fleet_has_room_for_its_namespace`, which fills a real fleet.
+
+**The client of 0.3** still had this bug, and 0.4 admitted it. [Release 0.5 refuses it](../only-format-13.md): `test_an_earlier_client_gets_no_hit_and_is_told_to_upgrade`.

@@ -28,3 +28,5 @@ A read fills its buffers while it runs, and never afterwards, as in 0.2. The gue
 **The fix**, in 0.4. [No call that can be awaited borrows](../awaited-calls.md) its caller's memory. The guess is gone.
 
 **The tests.** test_python_unseen_cancelling.py tries 24 ways to cancel on reads and writes.
+
+**The client of 0.3** still had this bug, and 0.4 admitted it. [Release 0.5 refuses it](../only-format-13.md): `test_an_earlier_client_gets_no_hit_and_is_told_to_upgrade`.

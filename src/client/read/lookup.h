@@ -32,7 +32,7 @@ class Inquiry {
   struct Options {
     bool wants_arrivals = false;
     // If set, the owner brings about one value of so many bytes beyond the budget. It leases that
-    // only if the index cannot show it, or if it is of a release before 0.3.
+    // only if the index cannot show it.
     std::optional<size_t> overdraft;
     protocol::Direct direct{};
   };

@@ -1,12 +1,15 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
+import os
 import shutil
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from socket import create_connection
+from subprocess import PIPE
 from uuid import uuid4
 
 import pytest
@@ -16,10 +19,12 @@ from harness import (
     BIN,
     KIB,
     MIB,
+    ROOT,
     Cluster,
     Node,
     metric,
     payload,
+    pool_files,
     put_eventually,
     run,
     running,
@@ -395,6 +400,38 @@ def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
     owner.restart([*container, *owner.argv_with("--socket", f"{owner.socket}2")])
     wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
     owner.kill()
+
+
+LOOKS_LIKE_A_KEEPER = """
+import ctypes, os, struct, sys, time
+from same_crcs import with_its_crc32c
+name = with_its_crc32c(sys.argv[1].encode())[-4:] + struct.pack("<I", 1)
+table = os.memfd_create("poolkv-table")
+os.write(table, (struct.pack("<Q40x", 1) + name).ljust(4096, b"\\0"))
+os.write(table, bytes.fromhex(sys.argv[2]))
+os.ftruncate(table, 1 << 30)
+ctypes.CDLL(None).prctl(15, b"poolkv-keeper")  # PR_SET_NAME
+print("ready", flush=True)
+time.sleep(100)
+"""
+
+
+def test_an_owner_heeds_no_process_that_only_looks_like_a_keeper(fleet: Cluster) -> None:
+    """Bug 1434. It has a table with the owner's name and its fleet's id."""
+    owner = fleet.owners[0]
+    (table,) = pool_files(owner, "poolkv-table")
+    with table.open("rb") as file:
+        header = os.pread(file.fileno(), 4096, 4096).hex()
+    command = sys.executable, "-c", LOOKS_LIKE_A_KEEPER, owner.name, header, "--socket=/any/text"
+    with running(*command, stdout=PIPE, cwd=ROOT / "tests") as pretender:
+        assert pretender.stdout.readline() == "ready\n"
+        owner.crash()
+        fleet.keepers[0].kill()
+        owner.restart()
+        wait_until(
+            lambda: "joined the fleet" in owner.log() or not owner.is_running(), "it decides"
+        )
+        assert owner.is_running()
 
 
 def test_a_paused_keeper_is_found_too(fleet: Cluster) -> None:
