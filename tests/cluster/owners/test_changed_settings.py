@@ -1,15 +1,12 @@
 """All owners restart together with a new setting, and their kept pools have the last copies."""
 
-import os
 import shutil
-import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from socket import create_connection
-from subprocess import PIPE
 from uuid import uuid4
 
 import pytest
@@ -19,7 +16,6 @@ from harness import (
     BIN,
     KIB,
     MIB,
-    ROOT,
     Cluster,
     Node,
     metric,
@@ -29,6 +25,7 @@ from harness import (
     run,
     running,
     wait_until,
+    worker,
 )
 from network import needs_root
 from reboots import Start, await_call_for_order, contents, shut_down
@@ -403,27 +400,19 @@ def test_a_hidden_keeper_that_has_died_keeps_no_owner_out(
 
 
 LOOKS_LIKE_A_KEEPER = """
-import ctypes, os, struct, sys, time
-from same_crcs import with_its_crc32c
-name = with_its_crc32c(sys.argv[1].encode())[-4:] + struct.pack("<I", 1)
-table = os.memfd_create("poolkv-table")
-os.write(table, (struct.pack("<Q40x", 1) + name).ljust(4096, b"\\0"))
-os.write(table, bytes.fromhex(sys.argv[2]))
-os.ftruncate(table, 1 << 30)
+import ctypes, os, sys, time
+os.write(os.memfd_create("poolkv-table"), open(sys.argv[1], "rb").read())
 ctypes.CDLL(None).prctl(15, b"poolkv-keeper")  # PR_SET_NAME
-print("ready", flush=True)
+print("ready")
 time.sleep(100)
 """
 
 
 def test_an_owner_heeds_no_process_that_only_looks_like_a_keeper(fleet: Cluster) -> None:
-    """Bug 1434. It has a table with the owner's name and its fleet's id."""
+    """Bug 1434. It has a copy of the owner's table."""
     owner = fleet.owners[0]
     (table,) = pool_files(owner, "poolkv-table")
-    with table.open("rb") as file:
-        header = os.pread(file.fileno(), 4096, 4096).hex()
-    command = sys.executable, "-c", LOOKS_LIKE_A_KEEPER, owner.name, header, "--socket=/any/text"
-    with running(*command, stdout=PIPE, cwd=ROOT / "tests") as pretender:
+    with worker(LOOKS_LIKE_A_KEEPER, table, "--socket=/any/text") as pretender:
         assert pretender.stdout.readline() == "ready\n"
         owner.crash()
         fleet.keepers[0].kill()
