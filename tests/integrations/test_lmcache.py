@@ -21,6 +21,7 @@ from lmcache.v1.platform import consume_fd
 
 from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import MIB, PATIENCE, wait_until
+from poolkv.integrations import _code
 from poolkv.integrations._cache import BlockCache
 
 DIGEST = "0123456789abcdef" * 2
@@ -98,6 +99,14 @@ def test_chunks_stored_on_one_owner_load_on_another(cluster, adapter):
     assert reader.look_up(chunk_keys(1, "other") + chunk_keys(1, "model", rank=1)) == [False] * 2
     for wrong_size in (MIB // 8, MIB // 2):
         assert reader.load(keys[:1], torch.zeros(1, wrong_size)) == [False]
+
+
+def test_a_server_with_any_other_code_finds_no_chunk(cluster, adapter):
+    keys, socket = chunk_keys(1, "of one build"), cluster.owners[0].socket
+    assert adapter(socket, **PATIENT).store(keys, torch.randn(1, 64))
+    with mock.patch.object(_code, "_digest_packages", return_value={"lmcache": "patched"}):
+        assert adapter(socket, **PATIENT).look_up(keys) == [False]
+    assert adapter(socket, **PATIENT).look_up(keys) == [True]
 
 
 @pytest.mark.parametrize(

@@ -432,6 +432,13 @@ def test_answers_that_only_a_forward_pass_gives_are_refused(cluster, rank, flag)
         PoolKVStorage(config)
 
 
+def test_streaming_sessions_are_refused(cluster, rank):
+    config = rank(cluster.owners[0]).controller.storage_config
+    refused = pytest.raises(ValueError, match="--enable-streaming-session")
+    with get_context().override_server_args(enable_streaming_session=True), refused:
+        PoolKVStorage(config)
+
+
 def test_a_model_that_rotates_by_the_longest_request_is_refused(cluster, rank):
     short, long = [1.0] * 4, [2.0] * 4
     rotation = Phi3LongRoPEScaledRotaryEmbedding(8, 8, 64, 16, 100, True, torch.float, short, long)

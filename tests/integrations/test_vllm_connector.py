@@ -254,9 +254,9 @@ def test_a_model_that_rotates_by_the_longest_request_is_refused(start, kind):
 
     worker.vllm_config.model_config.max_model_len = 513
     with pytest.raises(ValueError, match="--max-model-len 512"):
-        worker_facts(worker)
+        worker_facts(worker, of_scheduler={})
     worker.vllm_config.model_config.max_model_len = 512
-    worker_facts(worker)
+    worker_facts(worker, of_scheduler={})
 
 
 def test_a_role_may_only_load_or_only_save(start):

@@ -162,25 +162,33 @@ def test_two_logs_show_each_difference_that_matters(log_of, monkeypatch):
 
 
 def test_builds_share_once_they_are_declared_equal(start, log_of, monkeypatch):
-    def upgrade(package: str) -> None:
-        digests = _code._digest_packages
-        monkeypatch.setattr(_code, "_digest_packages", lambda *of: digests(*of) | {package: "new"})
+    def upgrade(*packages: str) -> None:
+        new = dict.fromkeys(packages, "new")
+        monkeypatch.setattr(_code, "_digest_packages", lambda *of: digests(*of) | new)
 
+    digests = _code._digest_packages
     start(0).run(TOKENS)
     old = log_of()
-    upgrade("torch")
+    upgrade("torch", "numba")
     monkeypatch.setattr("vllm.__version__", "9.9+patched")
+    monkeypatch.setattr(facts.transformers, "__version__", "99.0")
+    monkeypatch.setattr("transformers.configuration_utils.__version__", "99.0")
     assert "EQUAL_BUILDS" not in compare(old, log_of(dtype="float16")).stdout
-    name, _, pairs = compare(old, log_of()).stdout.splitlines()[-1].partition("=")
+    *found, _, declared = compare(old, log_of()).stdout.splitlines()
+    assert any(each.startswith("code.0.torch:") for each in found)
+    name, _, pairs = declared.partition("=")
     monkeypatch.setenv(name, pairs)
     assert start(3).run(TOKENS) == ALL
-    upgrade("numpy")
-    assert start(3).run(TOKENS) == 0
+    assert compare(old, log_of()).returncode == 0
+    for other in (["torch", "numba", "numpy"], ["torch"]):  # A further change, or one taken back.
+        upgrade(*other)
+        assert start(3).run(TOKENS) == 0
 
 
-@pytest.mark.parametrize("pairs", ["yes", "a=b=c", "a=b,a=c"])
+@pytest.mark.parametrize("pairs", ["yes", "A=B=C", "A=B,A=C", "0.32.0=0.31.0"])
 def test_a_malformed_declaration_stops_the_start(start, monkeypatch, pairs):
-    monkeypatch.setenv("POOLKV_EQUAL_BUILDS", pairs)
+    digests = {ord(each): each.lower() * 32 for each in "ABC"}
+    monkeypatch.setenv("POOLKV_EQUAL_BUILDS", pairs.translate(digests))
     with pytest.raises(ValueError, match="POOLKV_EQUAL_BUILDS must list NEW=OLD"):
         start(0)
 

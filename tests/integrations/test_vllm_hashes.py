@@ -93,3 +93,10 @@ def test_an_argument_that_a_model_may_read_is_in_the_hashes(start):
     for other in ({}, {"segments": [9, 41], "mode": 1}, {"segments": torch.zeros(2)}):
         assert engine.run(TOKENS[:100], extra_args=other) == 0
     assert engine.run(TOKENS, extra_args={"mode": 1, "segments": [9, 40]}) == ALL
+
+
+def test_a_client_cannot_give_the_salt_that_stands_for_anothers_arguments(start):
+    first = start(0)
+    request = first.add(TOKENS, extra_args={"mode": 1})
+    first.drain()
+    assert start(3).run(TOKENS, cache_salt=request.cache_salt) == 0

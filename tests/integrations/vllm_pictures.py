@@ -60,12 +60,25 @@ def picture(seed):
     return file.getvalue()
 
 
+def blank(width, height):
+    Image.new("RGB", (width, height), "white").save(file := io.BytesIO(), "PNG")
+    return file.getvalue()
+
+
+def url_of(png):
+    return "data:image/png;base64," + base64.b64encode(png).decode()
+
+
+def chat_about(*pngs, uuid=None, text="What is this?"):
+    named = {"uuid": uuid} if uuid else {}
+    content = [{"type": "image_url", "image_url": {"url": url_of(png)}} | named for png in pngs]
+    messages = [{"role": "user", "content": [*content, {"type": "text", "text": text}]}]
+    return {"model": "model", "messages": messages, "max_tokens": 8, "temperature": 0}
+
+
 def chat(server, png, uuid=None, text="What is this?", **options):
-    url = "data:image/png;base64," + base64.b64encode(png).decode()
-    image = {"type": "image_url", "image_url": {"url": url}} | ({"uuid": uuid} if uuid else {})
-    content = [image, {"type": "text", "text": text}]
-    body = {"model": "model", "messages": [{"role": "user", "content": content}], "max_tokens": 8}
-    body |= {"temperature": 0, "ignore_eos": True, "logprobs": True, "return_token_ids": True}
+    body = chat_about(png, uuid=uuid, text=text)
+    body |= {"ignore_eos": True, "logprobs": True, "return_token_ids": True}
     reply = json.loads(server.call("/v1/chat/completions", body | options))
     choice, details = reply["choices"][0], reply["usage"]["prompt_tokens_details"] or {}
     logprobs = [each["logprob"] for each in choice["logprobs"]["content"]]

@@ -21,7 +21,6 @@ from itertools import filterfalse
 from pathlib import Path
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._equal_builds import as_declared
 
 # Some kernels are compiled from these as the engine runs.
 _SUFFIXES = (".py", ".so", ".cc", ".cpp", ".cu", ".cuh", ".h", ".hpp")
@@ -39,7 +38,8 @@ _HARMLESS_LIBRARIES = (
         "runai_model_streamer",
         "safetensors",
     ),  # Bring weights.
-    *("lmcache", "mooncake", "nixl", "poolkv", "ray"),  # Move pages, or processes.
+    *("mooncake", "nixl", "poolkv", "ray"),  # Move pages, or processes.
+    "lmcache",  # The keys of its chunks cover it, and no others need to.
     "transformers_modules",  # A cache of all models' remote code. `digest_files` covers this one's.
     *("__main__", "datasets", "depyf", "sympy"),  # For tools, and for shapes.
 )
@@ -70,8 +70,11 @@ def digest_code(engine: str, *plugin_groups: str) -> dict[str, str]:
     imported = {*filterfalse(_is_stray, imports_of(engine)), *of_plugins}
     libraries = {*filter(_may_compute_pages, imported - packages)}
     named_packages.update([engine, *libraries & imports_of(engine)])
-    digests = _digest_packages(frozenset(packages), frozenset(libraries))
-    return {name: as_declared(digest) for name, digest in digests.items()}
+    return {**_digest_packages(frozenset(packages), frozenset(libraries))}
+
+
+def digest_package(package: str) -> str:
+    return _digest_packages(frozenset([package]), frozenset())[package]
 
 
 def may_be_read(variable: str, packages: Iterable[str]) -> bool:

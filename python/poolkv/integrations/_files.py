@@ -16,6 +16,9 @@ from transformers.utils.hub import cached_file
 
 from poolkv.integrations._cache import fingerprint
 
+ORIGIN_FIELDS = ("_commit_hash", "_name_or_path", "transformers_version")
+"""Where a configuration came from, as Transformers notes in each part of it."""
+
 _PREPROCESSORS = (
     "preprocessor_config.json",
     "processor_config.json",
@@ -50,6 +53,14 @@ def digest_files(
         for text in filter(None, [_read(model, "config.json", revision), *settings]):
             json.loads(text, object_hook=add_classes)
     return fingerprint([settings, [*code.values()]])
+
+
+def without_origin(config: dict[str, Any]) -> dict[str, Any]:
+    return {
+        name: without_origin(each) if isinstance(each, dict) else each
+        for name, each in config.items()
+        if name not in ORIGIN_FIELDS
+    }
 
 
 def _read(source: str, name: str, revision: str | None) -> str:

@@ -28,12 +28,18 @@ _PATTERNS = {
         distributed/kv_transfer/kv_connector/v1/base.py
         distributed/kv_transfer/kv_connector/v1/metrics.py
         distributed/kv_transfer/kv_connector/v1/multi_connector.py
-        lora/model_manager.py model_executor/model_loader/base_loader.py utils/jsontree.py
-        v1/core/**/*.py v1/engine/__init__.py v1/engine/core.py
+        distributed/kv_transfer/kv_connector/v1/offloading_connector.py
+        distributed/kv_transfer/kv_connector/v1/offloading/*.py
+        lora/layers/*.py lora/model_manager.py lora/worker_manager.py
+        model_executor/model_loader/base_loader.py multimodal/inputs.py multimodal/utils.py
+        utils/jsontree.py
+        v1/core/**/*.py v1/engine/__init__.py v1/engine/core.py v1/engine/llm_engine.py
         v1/executor/abstract.py v1/executor/multiproc_executor.py v1/executor/uniproc_executor.py
         v1/kv_cache_interface.py v1/outputs.py v1/request.py
         v1/kv_offload/async_lookup.py v1/kv_offload/base.py v1/kv_offload/tiering/*.py
         v1/worker/cpu_worker.py v1/worker/gpu_worker.py v1/worker/worker_base.py
+        v1/worker/cpu_model_runner.py v1/worker/gpu_model_runner.py v1/worker/*/model_runner.py
+        v1/worker/**/encoder_runner.py
         v1/worker/gpu/kv_connector.py v1/worker/kv_connector_model_runner_mixin.py
     """,
     "sglang": """
@@ -44,6 +50,13 @@ _PATTERNS = {
         srt/managers/scheduler_components/weight_updater.py
         srt/mem_cache/hicache_storage.py srt/mem_cache/unified_radix_cache.py srt/mem_cache/utils.py
         srt/mem_cache/hybrid_cache/hybrid_cache_controller.py srt/mem_cache/pool_host/*.py
+        srt/managers/req_types.py srt/mem_cache/multimodal_cache.py srt/multimodal/cache/*.py
+    """,
+    "lmcache": """
+        integration/vllm/*.py v1/distributed/api.py v1/distributed/config.py
+        v1/distributed/storage_manager.py v1/distributed/l2_adapters/native_*.py
+        v1/multiprocess/*.py v1/multiprocess/modules/*.py v1/multiprocess/transfer_context/*.py
+        v1/multiprocess/transport/zmq_impl/*.py
     """,
 }
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import hashlib
 import json
 import os
+import re
 import sys
 from importlib import import_module
 from pathlib import Path
@@ -24,7 +25,7 @@ VLLM_FOR_THE_TIER = "0.36.0"  # Its interface for tiers was another until then.
 
 RECORDS_VARIABLE = "POOLKV_QUALIFIED"
 
-KEY_EPOCH = 1
+KEY_EPOCH = 2
 """In every engine's keys. Raise it with each fix of a bug by which a release saved wrong blocks."""
 
 _MOST_PARTS_NAMED = 8
@@ -60,14 +61,16 @@ def require_release(engine: str, release: str) -> None:
 
 
 def require_tested_lmcache() -> None:
-    if version_of("lmcache").partition("+")[0] != LMCACHE_RELEASE:
-        raise _refusal("lmcache", "it has not been tested", f"Install lmcache {LMCACHE_RELEASE}")
+    require_release("lmcache", LMCACHE_RELEASE)
 
 
 def has_old_vllms_faults() -> bool:
-    """Those that 0.36.0 mended. A build is cleared of them only if its parts and number agree."""
+    """Those that 0.36.0 mended. A build is cleared of them only if its parts and number agree.
+
+    So this may be true of a build that has none, and only a precaution may go by it.
+    """
     version = import_module("vllm").__version_tuple__
-    is_preview = any(str(each).startswith(("a", "b", "dev", "rc")) for each in version[3:])
+    is_preview = any(re.fullmatch(r"(a|b|dev|rc)\d*", str(each)) for each in version[3:])
     is_numbered_later = version[:3] > (0, 36, 0) or (version[:3] == (0, 36, 0) and not is_preview)
     by_parts = tuple(map(int, nearest_release("vllm").split(".")))
     return not is_numbered_later or by_parts < (0, 36)

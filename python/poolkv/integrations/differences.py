@@ -13,7 +13,9 @@ from poolkv.integrations._equal_builds import VARIABLE
 
 LOG_MARK = "poolkv's keys cover "
 
-_OF_THE_BUILD = re.compile(r".*\.(code\.\w+|vllm|version|preprocessors\.0)")
+# A key has only the name of a build. The log also has the code for which that stands.
+_BUILD = re.compile(r"(as_given|as_built|ranks\.\d+)\.build")
+_CODE = "code."
 
 
 def write_facts(log: logging.Logger, **parts: object) -> None:
@@ -36,20 +38,24 @@ def read_facts(log: Iterable[str]) -> dict[str, str]:
 def differences(first: dict[str, str], second: dict[str, str]) -> list[str]:
     return [
         f"{path}: {first.get(path, '(absent)')} | {second.get(path, '(absent)')}"
-        for path in first | second
-        if first.get(path) != second.get(path)
+        for path in _differing_paths(first, second)
     ]
 
 
 def declaration(first: dict[str, str], second: dict[str, str]) -> str:
     """What would let the second share with the first. Empty if more than their builds differ."""
-    paths = [path for path in first | second if first.get(path) != second.get(path)]
-    causes = [path for path in paths if path != "name"]
-    if not all(
-        _OF_THE_BUILD.fullmatch(each) and each in first and each in second for each in causes
-    ):
+    paths = _differing_paths(first, second)
+    causes = [each for each in paths if each != "name" and not each.startswith(_CODE)]
+    if not all(_BUILD.fullmatch(each) and each in first and each in second for each in causes):
         return ""
     return ",".join(sorted({f"{second[path]}={first[path]}" for path in causes}))
+
+
+def _differing_paths(first: dict[str, str], second: dict[str, str]) -> list[str]:
+    paths = [path for path in first | second if first.get(path) != second.get(path)]
+    if any(map(_BUILD.fullmatch, paths)):
+        return paths
+    return [each for each in paths if not each.startswith(_CODE)]  # They are declared equal.
 
 
 def _leaves(path: str, value: object) -> Iterator[tuple[str, str]]:

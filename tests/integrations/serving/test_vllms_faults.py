@@ -29,15 +29,26 @@ def test_a_call_that_fails_on_two_ranks_does_not_end_the_server(cluster, tmp_pat
         server.complete(tokens).check_against(before)
 
 
-def test_a_server_that_would_end_at_a_hit_without_routed_experts_is_refused(cluster, tmp_path):
+@pytest.fixture
+def config(cluster, tmp_path):
     transfer = KVTransferConfig(**json.loads(on_poolkv(cluster.owners[0])[1]))
     model = str(write_model(tmp_path))
     flags = EngineArgs(model, skip_tokenizer_init=True, kv_transfer_config=transfer)
     with mock.patch.dict(os.environ):  # vLLM sets some for its workers.
-        config = flags.create_engine_config()
-    check_config(config)
+        accepted = flags.create_engine_config()
+    check_config(accepted)
+    return accepted
+
+
+def test_a_server_that_would_end_at_a_hit_without_routed_experts_is_refused(config):
     config.aux_output_config.enable_return_routed_experts = True  # The flag needs Triton.
     with pytest.raises(ValueError, match="--enable-return-routed-experts"):
+        check_config(config)
+
+
+def test_cascade_attention_is_refused(config):
+    config.model_config.disable_cascade_attn = False  # A CPU ignores the flag.
+    with pytest.raises(ValueError, match="--no-disable-cascade-attn"):
         check_config(config)
 
 

@@ -11,7 +11,6 @@ under it. So it only loads by itself, and stores what has passed the watcher's q
 from __future__ import annotations
 
 import logging
-import math
 import sys
 import uuid
 from collections import Counter
@@ -24,7 +23,6 @@ require_tested_lmcache()
 require_release("vllm", VLLM_FOR_LMCACHE)
 # ruff: noqa: E402
 
-import lmcache
 import torch
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.vllm_multi_process_adapter import LoadStoreOp
@@ -33,8 +31,10 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._code import digest_package
 from poolkv.integrations.lmcache._options import check_options
-from poolkv.integrations.lmcache._transfers import Transfers
+from poolkv.integrations.lmcache._sessions import Sessions, in_session, name_sessions_in_keys
+from poolkv.integrations.lmcache._transfers import Transfers, patience_of
 from poolkv.integrations.lmcache.backend import MODEL_PREFIX
 from poolkv.integrations.vllm.connector._lost import LostLoads
 from poolkv.integrations.vllm.connector._messages import RankFormat, Report
@@ -43,11 +43,7 @@ from poolkv.integrations.vllm.connector._recall import PageRecall
 from poolkv.integrations.vllm.connector._refusals import check_config, require, window_of
 from poolkv.integrations.vllm.connector._saves import Saves
 from poolkv.integrations.vllm.weights.facts import plain
-from poolkv.integrations.vllm.weights.hashes import describe
 from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
-
-# A request or a reset waits for a transfer for so many of LMCache's `heartbeat_interval`.
-_PATIENCE_HEARTBEATS = 3
 
 _log = logging.getLogger("vllm.poolkv")
 
@@ -86,6 +82,10 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             # In this mode each rank reports the end of each store.
             self.lazy_offload = self.worker_adapter.lazy_offload = True
             self.transfers = Transfers(self.worker_adapter)
+            name_sessions_in_keys(self.worker_adapter)
+        else:
+            self._sessions = Sessions(self.scheduler_adapter)
+            name_sessions_in_keys(self.scheduler_adapter)
 
     def shutdown(self) -> None:
         if self.role == KVConnectorRole.WORKER:
@@ -99,8 +99,12 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             return
         self._tables = self._watcher.scheduler.kv_cache_manager
         managers = self._tables.coordinator.single_type_managers
-        self._format = plain([lmcache.__version__, metadata, [*map(window_of, managers)]])
-        log_facts(values={"format": self._format})
+        self._format = {
+            "lmcache": digest_package("lmcache"),
+            "ranks": plain(metadata),
+            "windows": [*map(window_of, managers)],
+        }
+        log_facts(values=self._format)
         self.scheduler_adapter.model_name = metadata[0].model_name
         self._provenance = Provenance(self._watcher, on_renamed=lambda _: None)
         self._saves = Saves(
@@ -114,9 +118,10 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             self._watcher, self._provenance, self._saves, self._is_loading, self._end_or_give_up
         )
         self._watcher.before_unmapping = self._require_all_pages
-        self._patience = _PATIENCE_HEARTBEATS * self.scheduler_adapter._heartbeat_interval
+        self._watcher.resets.clear_pool = self.scheduler_adapter.reset_cache
+        patience = self.scheduler_adapter._mq_timeout = patience_of(self.scheduler_adapter)
         self._lost = LostLoads(
-            self._watcher, self._provenance, self._saves, self._end_transfers, self._patience
+            self._watcher, self._provenance, self._saves, self._end_transfers, patience
         )
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
@@ -164,13 +169,15 @@ class NamedLMCacheConnector(LMCacheMPConnector):
     def has_pending_block_frees(self) -> bool:
         return self._saves.will_free_pages()
 
-    def reset_cache(self) -> Any:
-        """No chunk can be stale, so a pause need not wait for LMCache's server to clear them."""
-        return self._watcher.resets.is_vllms_own or super().reset_cache()
+    def reset_cache(self) -> bool:
+        """No chunk can be stale. `Resets` asks for a clear that a caller wants, on a thread."""
+        return True
 
     def _get_or_create_request_tracker(self, request: Any) -> Any:
-        """LMCache takes a request's limit on its stores as the client has written it."""
         tracker = super()._get_or_create_request_tracker(request)
+        session = self._sessions.of(request.request_id)
+        tracker.request_configs = in_session(tracker.request_configs, session)
+        # LMCache takes a request's limit on its stores as the client has written it.
         if (limit := tracker.max_offload_tokens) is not None:
             is_count = isinstance(limit, int | float) and limit >= 0
             tracker.max_offload_tokens = int(min(limit, sys.maxsize)) if is_count else 0
@@ -183,8 +190,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         if request.prompt_embeds is not None:  # LMCache's keys would not cover them.
             return ""
         adapter = self._provenance.adapter_of(request)
-        # LMCache writes each input's name over its tokens, of which a chunk may have only one.
-        inputs = describe(request.mm_features)
+        inputs = [_overwritten_by(each, request.prompt_token_ids) for each in request.mm_features]
         return fingerprint([self._watcher.name, self._format, adapter, inputs, request.cache_salt])
 
     def _plan_store(self, request: Any, scheduled_tokens: int) -> None:
@@ -225,13 +231,13 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         provenance = self._provenance
         return provenance.has_own_loads() or provenance.is_loading()
 
-    def _end_transfers(self, patience: float = math.inf) -> bool:
-        if have_ended := all(self._watcher.call_workers(_wait_for_transfers, args=(patience,))):
+    def _end_transfers(self, is_patient: bool = True) -> bool:
+        if have_ended := all(self._watcher.call_workers(_wait_for_transfers, args=(is_patient,))):
             self._lost.on_workers_idle()
         return have_ended
 
     def _end_or_give_up(self) -> None:
-        if not self._end_transfers(self._patience if self._awaits_transfers() else 0):
+        if not self._end_transfers(is_patient=self._awaits_transfers()):
             self._lost.on_workers_stalled()
 
     def _require_all_pages(self) -> None:
@@ -252,7 +258,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         name = MODEL_PREFIX + layout  # The salt names the model, wherever its files lie.
         self.worker_adapter.model_name = name
         super().register_kv_caches(kv_caches)
-        copier = type(self.worker_adapter.transfer_ctx).__name__
+        copier = [digest_package("lmcache"), type(self.worker_adapter.transfer_ctx).__name__]
         self._rank_format = _NamedFormat(fingerprint(plain([facts, copier])), [], name)
 
     def get_handshake_metadata(self) -> RankFormat:
@@ -267,6 +273,14 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             return super().get_finished(finished_req_ids)
 
 
+def _overwritten_by(feature: Any, prompt: list[int]) -> object:
+    """LMCache writes an input's name over its whole range, which may have text, such as a video's
+    times. And a chunk may have only one token of that name.
+    """
+    start = feature.mm_position.offset
+    return [feature.identifier, start, prompt[start : start + feature.mm_position.length]]
+
+
 def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
     """The scheduler calls this and the next in each worker, between steps."""
     connector = get_kv_transfer_group()
@@ -276,16 +290,15 @@ def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
     for number, (store,) in saves.items():
         session = f"{store.name.decode()}/{number}"
         try:
-            adapter.submit_store_request(
-                session, store.chunks, event, store.salt, store.request_configs
-            )
+            configs = in_session(store.request_configs, session)
+            adapter.submit_store_request(session, store.chunks, event, store.salt, configs)
         except TimeoutError as error:
             # Only a worker that copies for itself waits here, for room, and so no copy has begun.
             _log.warning("LMCache has missed a store: %s", error)
             adapter._completed_store_requests[session] = 1
 
 
-def _wait_for_transfers(worker: Any, patience: float) -> bool:
+def _wait_for_transfers(worker: Any, is_patient: bool) -> bool:
     if worker.device.type != "cpu":
         torch.accelerator.synchronize()  # A step may still be under way.
-    return bool(get_kv_transfer_group().transfers.wait(patience))
+    return bool(get_kv_transfer_group().transfers.wait(is_patient))

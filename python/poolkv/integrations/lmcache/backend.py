@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
+from poolkv.integrations._code import digest_package
 from poolkv.integrations._jobs import Jobs
 from poolkv.integrations._versions import KEY_EPOCH, require_tested_lmcache
 from poolkv.integrations.lmcache._server import protect_chunks_in_transfer, server_facts
@@ -35,7 +36,8 @@ class PoolKVConnector:
         # tokens. Turn it on for those two tools alone. See journal/bugs/23-lmcache-keys.md.
         self._takes_any_key = benchmark
         self._has_refused = False
-        self._prefix = f"lmcache/{fingerprint([KEY_EPOCH, server_facts()])}/"
+        facts = [KEY_EPOCH, digest_package("lmcache"), server_facts()]
+        self._prefix = f"lmcache/{fingerprint(facts)}/"
         protect_chunks_in_transfer()
         self._cache = BlockCache(**settings)
         self._jobs: Jobs[tuple[int, bool]] = Jobs(threads, self._cache.has_credit)

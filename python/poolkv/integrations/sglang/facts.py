@@ -15,7 +15,7 @@ from sglang.srt.runtime_context import get_context
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_code, may_be_read
-from poolkv.integrations._equal_builds import as_declared
+from poolkv.integrations._equal_builds import name_of_build
 from poolkv.integrations._judged import unjudged, variables_read_in
 from poolkv.integrations._versions import KEY_EPOCH
 from poolkv.integrations.sglang import older
@@ -104,9 +104,17 @@ def variables_read_by_layers() -> frozenset[str]:
     )
 
 
+def _digest_code() -> dict[str, str]:
+    return digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
+
+
+def build_facts() -> dict[str, object]:
+    return {**_digest_code(), "versions": {"sglang": sglang.__version__}}
+
+
 def server_facts() -> dict[str, object]:
     in_keys = {name: each for name, each in arguments().items() if name not in _NOT_IN_KEYS}
-    code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
+    code = _digest_code()
     read = unjudged("sglang", variables_read_by_layers())
     variables = {
         name: each
@@ -120,8 +128,7 @@ def server_facts() -> dict[str, object]:
     hardware = device and torch.get_device_module(device).get_device_name()
     return {
         "epoch": KEY_EPOCH,
-        "version": as_declared(sglang.__version__),
-        "code": code,
+        "build": name_of_build(build_facts()),
         "arguments": in_keys,
         "variables": variables,
         "hardware": hardware,
@@ -171,7 +178,12 @@ def refuse_unseen_weights() -> None:
         raise ValueError(f"poolkv cannot name this server's weights: {reason}")
 
 
-def refuse_answers_beside_pages() -> None:
+def refuse_what_a_hit_would_break() -> None:
+    if arguments()["enable_streaming_session"]:
+        raise ValueError(
+            "poolkv cannot serve with --enable-streaming-session: beside a storage backend, SGLang "
+            "ends at a session's second turn"
+        )
     for name in filter(
         arguments().get, ("enable_return_indexer_topk", "enable_return_routed_experts")
     ):

@@ -38,6 +38,18 @@ def hooks_in_place_of(handle: Callable[..., Any]) -> dict[tuple[Any, str], Any]:
     }
 
 
+def refuse_images(model_config: Any) -> None:
+    """No hash of a page could be true with them, nor with video or sound."""
+    from sglang.srt.runtime_context import get_disagg
+
+    if IS_OLDER and model_config.is_multimodal and not get_disagg().language_model_only:
+        raise ValueError(
+            "poolkv cannot name this server's pages: before 1.0, SGLang lets a client name an "
+            "image, ignores its shape, and keeps its encoding through an update of the weights; "
+            "use SGLang 1.0, or --language-model-only if this model takes it"
+        )
+
+
 def is_paused_with_transfers(scheduler: Any) -> bool:
     if not IS_OLDER:
         return bool(scheduler.pause_state.paused and scheduler.tree_cache.transfers_in_flight())

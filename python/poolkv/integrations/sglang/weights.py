@@ -13,6 +13,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from types import SimpleNamespace
 from typing import Any
 
 import torch
@@ -21,16 +22,17 @@ from sglang.srt.runtime_context import get_parallel
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import Weights, watch_packing
-from poolkv.integrations._files import digest_files
+from poolkv.integrations._files import digest_files, without_origin
 from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations.differences import write_facts
 from poolkv.integrations.sglang import older
 from poolkv.integrations.sglang.facts import (
     arguments,
+    build_facts,
     name_of,
-    refuse_answers_beside_pages,
     refuse_unseen_weights,
+    refuse_what_a_hit_would_break,
     server_facts,
 )
 
@@ -46,6 +48,8 @@ _READ_ONLY_REQUESTS = (
     "TokenizedEmbeddingReqInput",
     "TokenizedGenerateReqInput",
 )
+# It goes into the name of each image, and so into the hashes of that image's pages.
+_PROCESSORS_NAME = "sglang.srt.multimodal.cache.identity.build_processor_fingerprint"
 # A busy server spends this share of its time on the checks that backups wait for.
 _CHECK_SHARE = 0.05
 _STOP_POLL_SECONDS = 0.1
@@ -74,6 +78,8 @@ def register() -> None:
         for (kind, method), hook in hooks.items():
             target = f"{kind.__module__}.{kind.__name__}.{method}"
             HookRegistry.register(target, hook, HookType.AROUND)
+    if not older.IS_OLDER:
+        HookRegistry.register(_PROCESSORS_NAME, _name_processor, HookType.AROUND)
 
 
 class Watcher:
@@ -103,7 +109,7 @@ class Watcher:
                 "poolkv with pip, and if SGLANG_PLUGINS is set, add poolkv to it"
             )
         refuse_unseen_weights()
-        refuse_answers_beside_pages()
+        refuse_what_a_hit_would_break()
         if self.scheduler:
             _refuse_models(self.scheduler)
         self.is_wanted = True
@@ -207,6 +213,7 @@ def _our_backend(controller: Any) -> Any:
 
 def _refuse_models(scheduler: Any) -> None:
     for _, runner in scheduler.weight_updater._select_runners():
+        older.refuse_images(runner.model_config)
         refuse_rotation_by_batch(runner.model, runner.model_config.context_len, "--context-length")
         if runner.model_config.is_encoder_decoder:
             raise ValueError(
@@ -229,7 +236,7 @@ def _read_rank(updater: Any) -> tuple[object | None, object]:
         runners = [runner for _, runner in updater._select_runners()]
         weights = [Weights(runner.model) for runner in runners]
         digests = [
-            [runner.model_config.hf_config.to_diff_dict(), each.digest()]
+            [without_origin(runner.model_config.hf_config.to_diff_dict()), each.digest()]
             for runner, each in zip(runners, weights, strict=True)
         ]
         return digests, [each.count_writes() for each in weights]
@@ -250,12 +257,23 @@ def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any
         files, patches = [files_before, digest_files(*source)], find_patches()
         watcher.facts_of_start = [name_of(as_given), *files, fingerprint(patches)]
         watcher.start_for_log = {"as_given": as_given, "files": files, "patches": patches}
+        watcher.start_for_log["code"] = build_facts()
     else:
         start(scheduler, *args, **kwargs)
     watcher.scheduler = scheduler
     if watcher.is_wanted:
         _refuse_models(scheduler)
     watcher.check(scheduler)
+
+
+def _name_processor(name: Callable[..., str], processor: Any, hf_config: Any, **more: Any) -> str:
+    """Without the model's path, unless another store or an encoder's server may count on that."""
+    given = arguments()
+    is_ours = given["hicache_storage_backend"] in (None, "dynamic")
+    has_own_encoder = not (given["language_only"] or given["encoder_only"])
+    if given["enable_hierarchical_cache"] and is_ours and has_own_encoder:
+        hf_config = SimpleNamespace(to_dict=without_origin(hf_config.to_dict()).copy)
+    return name(processor, hf_config, **more)
 
 
 def _handle(handle: Callable[..., Any], scheduler: Any, request: Any) -> Any:

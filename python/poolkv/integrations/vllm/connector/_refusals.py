@@ -75,6 +75,11 @@ def check_config(config: Any) -> None:
         "with --enable-return-routed-experts, this vLLM ends at its first hit; use vLLM 0.36",
     )
     require(
+        getattr(config.model_config, "disable_cascade_attn", True),
+        "cascade attention takes a page that is being saved for one that all requests have; leave "
+        "out --no-disable-cascade-attn",
+    )
+    require(
         not config.cache_config.use_replayssm,
         "--use-replayssm keeps a part of each state outside its page",
     )

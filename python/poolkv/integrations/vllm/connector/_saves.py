@@ -63,6 +63,10 @@ class Saves:
         self._quarantine = watcher.quarantine
         self._quarantine.on_passed = self._start
         self._quarantine.on_discarded = self._discard
+        # vLLM finds these by counting references, of which ours are no request's.
+        tables = watcher.scheduler.kv_cache_manager
+        groups = len(tables.coordinator.single_type_managers)
+        tables.get_num_common_prefix_blocks = lambda _request_id: [0] * groups
 
     def is_empty(self) -> bool:
         """But for those that were given up."""

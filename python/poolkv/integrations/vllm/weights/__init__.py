@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import functools
 import importlib
+import logging
 from contextlib import ExitStack
 from typing import Any
 
@@ -20,9 +21,11 @@ def register() -> None:
     from vllm.v1.worker.worker_base import WorkerWrapperBase
 
     from poolkv.integrations._digest import watch_packing
+    from poolkv.integrations.vllm.weights.encoder import batch_inputs_by_layout
     from poolkv.integrations.vllm.weights.facts import note_choices, server_facts
     from poolkv.integrations.vllm.weights.hashes import mend_hashes, note_unjudged_fields
     from poolkv.integrations.vllm.weights.inputs import InputNames
+    from poolkv.integrations.vllm.weights.interrupts import defer_interrupts_of_calls
     from poolkv.integrations.vllm.weights.planned import PlannedPages
     from poolkv.integrations.vllm.weights.refusals import (
         refuse_half_copied_pages,
@@ -40,11 +43,13 @@ def register() -> None:
     def check_core(core: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
         if type(core) is EngineCore and _uses_poolkv(vllm_config):
             refuse_in_callers_process(vllm_config)
+            defer_interrupts_of_calls()
         start_core(core, vllm_config, *args, **kwargs)
 
     @functools.wraps(start_executor)
     def watch_executor(executor: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
         if _uses_poolkv(vllm_config):
+            _log_as_vllm_does()
             refuse_unseen_weights(vllm_config)
         if _uses_connector(vllm_config):
             _of_connector("_refusals").check_config(vllm_config)
@@ -118,6 +123,8 @@ def register() -> None:
         uses_poolkv = _uses_poolkv(wrapper.vllm_config)
         with ExitStack() as stack:
             if uses_poolkv:
+                _log_as_vllm_does()
+                batch_inputs_by_layout()
                 stack.enter_context(watch_packing())
             if _uses_connector(wrapper.vllm_config):
                 stack.enter_context(_of_connector("_refusals").checking_layers(wrapper.vllm_config))
@@ -157,6 +164,12 @@ def _reporting_failure(step: Any) -> Any:
             raise
 
     return step_or_report
+
+
+def _log_as_vllm_does() -> None:
+    """It sets up only its own loggers, and the modules that all engines share have another."""
+    for handler in logging.getLogger("vllm").handlers:
+        logging.getLogger("poolkv").addHandler(handler)
 
 
 def _take_first_step(worker: Any) -> None:

@@ -18,8 +18,8 @@ from vllm.plugins import DEFAULT_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._code import digest_code, may_be_read
-from poolkv.integrations._equal_builds import as_declared
-from poolkv.integrations._files import digest_files
+from poolkv.integrations._equal_builds import name_of_build
+from poolkv.integrations._files import ORIGIN_FIELDS, digest_files
 from poolkv.integrations._judged import unjudged, variables_read_in
 from poolkv.integrations._patches import find_patches
 from poolkv.integrations._rotation import refuse_rotation_by_batch
@@ -138,8 +138,6 @@ BLIND_TO_LENGTH = (
     "Qwen3ForCausalLM",
     "Qwen3MoeForCausalLM",
 )
-# Where a model came from, as transformers notes it in each part of its configuration.
-_HUB_SOURCE = ("_commit_hash", "_name_or_path")
 # A key also covers each variable by which vLLM says that it may compute otherwise. But its list has
 # some that differ from host to host, and only say where things are, or how long to wait.
 # Others are credentials, or belong to its logs and its API.
@@ -171,7 +169,6 @@ def server_facts(config: Any) -> dict[str, object]:
         del facts["model_config"]["trust_remote_code"]
     if "PYTHONHASHSEED" in os.environ and not keeps_hashes_to_itself(config):
         facts["PYTHONHASHSEED"] = fingerprint(os.environ["PYTHONHASHSEED"])
-    facts["vllm"] = as_declared(vllm.__version__)
     facts["poolkv_key_epoch"] = KEY_EPOCH
     facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
     facts["worker"] = plain(config.parallel_config.worker_cls)
@@ -182,10 +179,7 @@ def server_facts(config: Any) -> dict[str, object]:
     facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
-        facts["preprocessors"] = [
-            as_declared(transformers.__version__),
-            vllm.envs.VLLM_VIDEO_LOADER_BACKEND,
-        ]
+        facts["videos"] = vllm.envs.VLLM_VIDEO_LOADER_BACKEND
     if (speculation := config.speculative_config) and speculation.method not in STATELESS_DRAFTS:
         facts["draft"] = plain(speculation)
         facts["lookahead"] = config.num_prefill_lookahead_tokens
@@ -243,8 +237,16 @@ def note_choices(worker: Any) -> None:
     worker.poolkv_choices = fingerprint(choices)
 
 
-def worker_facts(worker: Any) -> object:
-    """In each worker, once: what its layers chose as they were built, and where they run."""
+def versions() -> dict[str, str]:
+    """Those of the scheduler's host, which need not be that of any rank."""
+    return {"vllm": vllm.__version__, "transformers": transformers.__version__}
+
+
+def worker_facts(worker: Any, of_scheduler: dict[str, str]) -> tuple[object, object]:
+    """In each worker, once: what its layers chose as they were built, and where they run.
+
+    Also gives, for the log alone, what the name of its build stands for.
+    """
     config = worker.vllm_config
     longest = config.model_config.max_model_len
     refuse_rotation_by_batch(worker.get_model(), longest, "--max-model-len")
@@ -262,14 +264,16 @@ def worker_facts(worker: Any) -> object:
         if not _VARIABLES_NOT_IN_KEYS.search(name)
         if name in listed or UNLISTED_VARIABLES.match(name) or _may_be_a_plugins(name, code)
     }
-    return {
+    build: dict[str, object] = {**code, "versions": of_scheduler}
+    facts = {
         "backends": _in_short(backends),
+        "build": name_of_build(build),
         "choices": worker.poolkv_choices,
-        "code": code,
         "patches": find_patches(),
         "variables": variables,
         "device": device_facts(worker.device),
     }
+    return facts, build
 
 
 def _may_be_a_plugins(variable: str, packages: Iterable[str]) -> bool:
@@ -294,7 +298,7 @@ def plain(value: Any) -> object:
         names = {field.name for field in dataclasses.fields(value)} - _NOT_IN_KEYS
         value = {name: getattr(value, name, None) for name in names}
     if isinstance(value, dict):
-        return {str(name): plain(each) for name, each in value.items() if name not in _HUB_SOURCE}
+        return {str(name): plain(each) for name, each in value.items() if name not in ORIGIN_FIELDS}
     if isinstance(value, list | tuple):
         return [plain(each) for each in value]
     if isinstance(value, set | frozenset):

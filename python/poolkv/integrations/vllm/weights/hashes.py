@@ -12,7 +12,6 @@ from __future__ import annotations
 import functools
 import json
 import uuid
-from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -28,6 +27,9 @@ _HARMLESS_ARGUMENTS = (
     "kv_transfer_params",
     "session_id",
 )
+
+# Begins each salt that stands for more than a request's own.
+_DERIVED = "poolkv-"
 
 _vllms_seed_of = kv_cache_utils.resolve_none_hash_seed
 
@@ -47,8 +49,8 @@ def mend_hashes(scheduler: Any) -> None:
         if has_unnameable_pages(request):
             request.cache_salt = uuid.uuid4().hex
             rehash(request)
-        elif any(unhashed := [_use_of_embeddings(request), _free_arguments(request)]):
-            request.cache_salt = fingerprint([request.cache_salt, unhashed])
+        elif any(unhashed := _unhashed_facts(request)):
+            request.cache_salt = _DERIVED + fingerprint([request.cache_salt, unhashed])
             rehash(request)
         add_request(request)
 
@@ -88,16 +90,12 @@ def _default_of(field: Any) -> object:
 def has_unnameable_pages(request: Any) -> bool:
     if request.resumable:  # A streaming session can take back tokens that it has computed.
         return True
-    return _has_shifted_positions(request) or _has_overlapping_inputs(request)
+    return _has_shifted_positions(request) or _has_misplaced_inputs(request)
 
 
 def rehash(request: Any) -> None:
     request.block_hashes.clear()
     request.update_block_hashes()
-
-
-def describe(inputs: list[Any]) -> list[tuple[str, int, int]]:
-    return [(each.identifier, each.mm_position.offset, each.mm_position.length) for each in inputs]
 
 
 def _has_shifted_positions(request: Any) -> bool:
@@ -108,10 +106,24 @@ def _has_shifted_positions(request: Any) -> bool:
     return all(each.modality == "prompt_embeds" for each in request.mm_features)
 
 
-def _has_overlapping_inputs(request: Any) -> bool:
-    """As a video and its sound. vLLM may swap their embeddings, by where a step begins."""
-    places = sorted((offset, length) for _, offset, length in describe(request.mm_features))
-    return any(later < offset + length for (offset, length), (later, _) in pairwise(places))
+def _has_misplaced_inputs(request: Any) -> bool:
+    """Unless each has tokens of its own, in their order.
+
+    vLLM may swap the embeddings of those that overlap, as a video and its sound do, by where a step
+    begins. And one with no tokens is in no page's hash, though it may move all later positions.
+    """
+    end = 0
+    for place in (each.mm_position for each in request.mm_features):
+        if place.offset < end or place.length <= 0:
+            return True
+        end = place.offset + place.length
+    return False
+
+
+def _unhashed_facts(request: Any) -> list[object]:
+    """The last keeps a client from giving, as its own salt, one that was derived for another."""
+    looks_derived = str(request.cache_salt).startswith(_DERIVED)
+    return [_use_of_embeddings(request), _free_arguments(request), looks_derived]
 
 
 def _use_of_embeddings(request: Any) -> object:

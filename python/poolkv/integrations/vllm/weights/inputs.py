@@ -1,4 +1,4 @@
-"""Names a request's images, and the like, by the tensors that the model will be given.
+"""Names a request's images, and the like, by all that the model will be given of them.
 
 vLLM's own name is whatever `uuid` the caller chose. Or it is a digest of the file, the model's path
 and those of the request's options that vLLM knows to matter. Neither says what the model sees.
@@ -7,8 +7,6 @@ and those of the request's options that vLLM knows to matter. Neither says what 
 from __future__ import annotations
 
 import copy
-import hashlib
-from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
@@ -16,8 +14,23 @@ import torch
 from vllm.distributed.ec_transfer.ec_connector.utils import PlaceholderMetadataResolver
 from vllm.utils.jsontree import json_map_leaves
 
+from poolkv.integrations._fields import digest_fields
 from poolkv.integrations._versions import has_old_vllms_faults
 from poolkv.integrations.vllm.weights.hashes import rehash
+
+# An input's name covers every other field of it, and of its parts.
+HARMLESS_FIELDS = (
+    # What vLLM's own caches call it, and whether they keep it.
+    "MultiModalFeatureSpec.identifier",
+    "MultiModalFeatureSpec.mm_hash",
+    "MultiModalFeatureSpec.skip_mm_cache",
+    "MultiModalFieldElem.skip_mm_cache",
+    # Where it lay among the others that were preprocessed with it.
+    "MultiModalFlatField.slices",
+    "MultiModalSharedField.batch_size",
+    # A page's hash has it, and the encoder's output does not depend on it.
+    "PlaceholderRange.offset",
+)
 
 
 class InputNames:
@@ -56,8 +69,8 @@ class InputNames:
         if not hasattr(item, "poolkv_digest"):
             for field in item.values():  # In its caller's process, they may be the caller's own.
                 field.data = json_map_leaves(_copy_of, field.data)
-            item.poolkv_digest = _digest(sorted(item.get_data().items()))
-        name = _digest([feature.modality, item.poolkv_digest, feature.mm_position.is_embed])
+            item.poolkv_digest = digest_fields(item, HARMLESS_FIELDS)
+        name = digest_fields(replace(feature, data=item.poolkv_digest), HARMLESS_FIELDS)
         # vLLM's renderer counts whatever stays on the CPU as layout, too.
         if is_shown and not all(each.field.keep_on_cpu for each in item.values()):
             return name
@@ -73,27 +86,3 @@ class InputNames:
 
 def _copy_of(value: Any) -> Any:
     return value.clone() if isinstance(value, torch.Tensor) else copy.copy(value)
-
-
-def _digest(value: object) -> str:
-    """A caller chooses these bytes, so a checksum would not do."""
-    hasher = hashlib.sha256()
-    for piece in _pieces(value):
-        hasher.update(len(piece).to_bytes(8, "little"))
-        hasher.update(piece)
-    return hasher.hexdigest()
-
-
-def _pieces(value: Any) -> Iterator[bytes | memoryview]:
-    if isinstance(value, list | tuple):
-        yield b"list of %d" % len(value)
-        for each in value:
-            yield from _pieces(each)
-    elif value is None or isinstance(value, str | bytes | int | float):
-        yield repr(value).encode()
-    else:
-        tensor = torch.as_tensor(value).detach().cpu()
-        yield f"{tensor.dtype} {tensor.shape}".encode()
-        # A single element counts as contiguous whatever its stride, which a view would refuse.
-        flat = tensor.contiguous().as_strided([tensor.numel()], [1])
-        yield flat.view(torch.uint8).numpy().data

@@ -21,7 +21,7 @@ from poolkv.integrations.vllm.weights.after_calls import (
     inputs_in_workers,
 )
 from poolkv.integrations.vllm.weights.check import Check, Reading
-from poolkv.integrations.vllm.weights.facts import page_facts, server_facts, worker_facts
+from poolkv.integrations.vllm.weights.facts import page_facts, server_facts, versions, worker_facts
 from poolkv.integrations.vllm.weights.quarantine import Quarantine
 from poolkv.integrations.vllm.weights.refusals import engines_behind_a_block, refuse_unseen_weights
 from poolkv.integrations.vllm.weights.resets import Reset, Resets
@@ -107,13 +107,14 @@ class Watcher:
 
     def attach(self, scheduler: Any) -> None:
         self.scheduler = scheduler
+        ranks, code = zip(*self.call_workers(worker_facts, args=(versions(),)), strict=True)
         self._facts = {
             "as_given": self._facts_before_loading,
             "as_built": server_facts(self.config),
             "pages": page_facts(scheduler.kv_cache_config),
-            "ranks": self.call_workers(worker_facts),
+            "ranks": ranks,
         }
-        log_facts(**self._facts)
+        log_facts(**self._facts, code=code)
         self._schedule, scheduler.schedule = scheduler.schedule, self._on_schedule
         self._update, scheduler.update_from_output = scheduler.update_from_output, self._on_output
         self._reset, scheduler.reset_prefix_cache = scheduler.reset_prefix_cache, self._on_reset
