@@ -15,8 +15,10 @@ whose order never reached the worker.
 **The fix** replaces that. After a failed step the scheduler has the workers end all transfers, and frees the saves' pages. Once the last step that could report a load has ended,
 it tells vLLM itself that the load has failed. That request loads no more, so no rank's old report can count for a new load. Both connectors use `vllm/connector/_lost.py`.
 
-**What stays.** A Ctrl-C can also come in the middle of vLLM's own bookkeeping, or ours, which no hook can make whole.
+**Amid the bookkeeping.** A Ctrl-C can also come between two statements of vLLM's scheduler, or ours, which no hook can make whole. One between taking a save's pages and
+noting it held them for good. So the signal now waits for the end of the engine's call. To defer it only around the scheduler would have dropped that step's outputs, and a
+request that had ended would have been awaited for ever. A second Ctrl-C does not wait, so that a hung engine can be left, and nothing is promised after that one.
 
 **The cost.** The step after a Ctrl-C waits for the transfers that are under way, as [a reset does](59-reset-waits-in-the-callers-process.md).
 
-**The tests** are in tests/integrations/test_vllm_interrupts.py. `test_a_request_goes_on_after_a_ctrl_c_has_cost_it_its_load` has a real engine, with each connector.
+**The tests** are in tests/integrations/test_vllm_interrupts.py. `test_a_request_goes_on_after_a_ctrl_c_has_cost_it_its_load` has a real engine, with each connector, and ends with a real signal.

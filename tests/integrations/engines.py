@@ -10,7 +10,7 @@ from unittest import mock
 
 import poolkv
 from harness import PATIENCE, ROOT, Node, accepts_connections, free_port, running, wait_until
-from poolkv.integrations import _cache
+from poolkv.integrations import _cache, _rest
 
 LMCACHE = [sys.executable, "-m", "lmcache.cli.main"]
 
@@ -56,7 +56,7 @@ def unanswered_loads() -> Iterator[None]:
 
     with (
         mock.patch.object(_cache.BlockCache, "load", load_in_vain),
-        mock.patch.object(_cache, "_REST_SECONDS", 3600),
+        mock.patch.object(_rest, "_PAUSE_SECONDS", 3600),
     ):
         yield
 

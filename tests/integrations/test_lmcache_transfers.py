@@ -1,11 +1,13 @@
 """A transfer keeps its pages until LMCache's server has ended. Here that is a bare listener."""
 
+import math
 import socket
 from contextlib import closing
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from lmcache.v1.multiprocess.futures import MessagingFuture
 
 from harness import PATIENCE, free_port, wait_until
 from poolkv.integrations.lmcache._transfers import Transfers
@@ -20,7 +22,9 @@ def watched():
     adapter = SimpleNamespace(
         _reregister_kv_caches_callback=None,
         _server_url=f"tcp://127.0.0.1:{port}",
-        _mq_timeout=0.3,
+        _heartbeat_interval=0.1,
+        _mq_timeout=math.inf,
+        req_client=mock.Mock(prepare_retrieve=MessagingFuture),
         store_futures={"unanswered": mock.Mock(query=lambda: False)},
         retrieve_futures={},
     )
@@ -43,3 +47,22 @@ def test_the_pages_are_given_back_once_it_has_ended(watched):
     server.close()
     connection.close()
     wait_until(transfers.wait, "the store is given up")
+
+
+def test_a_step_gives_up_on_a_silent_server_and_sends_it_no_more(watched):
+    adapter = watched[2]._adapter
+    answered = adapter.req_client.prepare_retrieve()
+    answered.set_result("chunks")
+    assert answered.result(PATIENCE) == "chunks" and adapter._health_event.is_set()
+    with pytest.raises(TimeoutError):
+        adapter.req_client.prepare_retrieve().result(PATIENCE)
+    assert not adapter._health_event.is_set()
+
+
+def test_a_step_does_not_wait_out_its_patience_for_a_server_that_has_ended(watched):
+    server, connection, transfers = watched
+    transfers._adapter._heartbeat_interval = math.inf
+    unanswered = transfers._adapter.req_client.prepare_retrieve()
+    server.close()
+    connection.close()
+    assert not unanswered.wait()

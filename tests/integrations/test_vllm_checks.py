@@ -10,9 +10,11 @@ from test_vllm_connector import CHUNK, TOKENS, model, start  # noqa: F401
 from test_vllm_unproven import at_the_worst_times, either_way  # noqa: F401
 from test_vllm_updates import ALL
 from vllm.v1.executor.abstract import Executor
+from vllm.v1.executor.multiproc_executor import MultiprocExecutor
 
 from harness import PATIENCE
 from poolkv.integrations._digest import Weights
+from poolkv.integrations.vllm.weights.after_calls import drop_unread_answers
 from poolkv.integrations.vllm.weights.watcher import watcher_of
 from random_model import prompt
 
@@ -120,3 +122,12 @@ def test_a_probe_of_health_makes_no_request_wait_for_a_check(start):
         engine.step_until(engine.add(prompt("next", 20)).is_finished, "it serves")
     engine.drain()
     assert watcher.name and not watcher.is_mixed
+
+
+def test_after_a_failed_call_an_executor_gets_no_message_in_an_older_form(monkeypatch):
+    """Whatever the number of its build."""
+    monkeypatch.setattr("vllm.__version_tuple__", (0, 36, 0, "rc2"))
+    executor = object.__new__(MultiprocExecutor)
+    executor.rpc_broadcast_mq, executor.response_mqs = mock.Mock(), []
+    drop_unread_answers(executor, RuntimeError("Worker failed with error"))
+    executor.rpc_broadcast_mq.enqueue.assert_not_called()

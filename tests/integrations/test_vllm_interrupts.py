@@ -1,5 +1,6 @@
 """A caller in the engine's process goes on after a Ctrl-C, for which vLLM drops a step's output."""
 
+import signal
 from concurrent.futures import wait
 from contextlib import nullcontext
 from unittest import mock
@@ -10,6 +11,7 @@ from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
 from poolkv.integrations.vllm.connector._worker import _side_of
+from poolkv.integrations.vllm.weights.interrupts import deferring_an_interrupt
 
 # ruff: noqa: F811
 
@@ -149,3 +151,18 @@ def test_a_ranks_failure_counts_though_only_an_interrupted_step_told_of_it(start
         engine._execute(engine.scheduler.schedule())  # Its output is dropped.
     engine.drain()
     assert request.num_output_tokens == 3
+
+
+def test_one_ctrl_c_waits_for_the_end_of_a_call_and_a_second_does_not(request):
+    def signals_survived(count):
+        survived = 0
+        with pytest.raises(KeyboardInterrupt), deferring_an_interrupt():
+            for _ in range(count):
+                signal.raise_signal(signal.SIGINT)
+                survived += 1
+        assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+        return survived
+
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, earlier))
+    assert [*map(signals_survived, (1, 3))] == [1, 1]

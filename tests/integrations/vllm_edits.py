@@ -1,5 +1,8 @@
 """A `--worker-extension-cls`, as trainers use to write weights in place."""
 
+import os
+import signal
+
 import torch
 from vllm.distributed.device_communicators.cpu_communicator import CpuCommunicator
 from vllm.distributed.kv_transfer import get_kv_transfer_group
@@ -59,6 +62,17 @@ class Edits:
             for path, each in self.get_model().named_parameters():
                 if path.endswith("w2_weight"):
                     _uncounted(each).neg_()
+
+    def kill_before_next_load(self, pid_of_lmcache: str) -> None:
+        """After its last look at that server's health."""
+        transfers = get_kv_transfer_group().worker_adapter.transfer_ctx
+
+        def kill_and_load(*args, **kwargs):
+            del transfers.submit_retrieve
+            os.kill(int(pid_of_lmcache), signal.SIGKILL)
+            return transfers.submit_retrieve(*args, **kwargs)
+
+        transfers.submit_retrieve = kill_and_load
 
     def shorten_timeout_of_lmcache_transfers(self) -> None:
         """Its own setting would hold for the start too, which a busy machine draws out."""

@@ -1,6 +1,7 @@
 """An engine in its caller's process, as trainers use it. It takes no step after `generate`."""
 
 import json
+import signal
 import sys
 import time
 from contextlib import suppress
@@ -119,6 +120,25 @@ def interrupt_a_load(model: str, transfer: str) -> None:
     assert reply.outputs[0].token_ids == tokens
     assert engine.reset_prefix_cache()
     assert generate(engine, "interrupted") == (512, tokens)
+    _interrupt_a_saves_records(engine)
+
+
+def _interrupt_a_saves_records(engine: LLM) -> None:
+    """With a real signal, between taking the save's pages and noting that it has them."""
+    pool = engine.llm_engine.engine_core.engine_core.scheduler.kv_cache_manager.block_pool
+    touch = pool.touch
+
+    def touch_and_interrupt(pages: list[object]) -> None:
+        touch(pages)
+        if pages:
+            signal.raise_signal(signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A job in the background has none.
+    with mock.patch.object(pool, "touch", touch_and_interrupt), pytest.raises(KeyboardInterrupt):
+        generate(engine, "amid its records")
+    while engine.llm_engine.has_unfinished_requests():
+        engine.llm_engine.step()
+    assert engine.reset_prefix_cache(), "some pages are held for good"
 
 
 def preempt_a_planned_request(model: str, transfer: str, seed: str, reply_file: str) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import json
 import logging
+import os
 import re
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -15,6 +16,7 @@ from typing import Any, TypeVar
 
 import poolkv
 from poolkv.integrations._fork import renew_after_fork
+from poolkv.integrations._rest import Rest
 
 T = TypeVar("T")
 Name = str | bytes
@@ -26,18 +28,18 @@ LOOKUP_KEYS = 4096
 TAG_BYTES = 8
 
 # Engines ask for one request at a time, and each would wait out its whole deadline. So a call that
-# gets no answer makes these kinds miss for a while. What failed to load must still be saved again.
+# gets no answer makes these kinds rest. What failed to load must still be saved again.
 _RESTING_AFTER = {
     "lookup": ("lookup", "load", "write"),
     "load": ("lookup", "load"),
     "write": ("lookup", "load", "write"),
 }
-_REST_SECONDS = 1.0
+_WARN_EVERY_SECONDS = 1.0
 # No save begins that would stand in line for more than this share of its timeout.
 _LINE_SHARE = 0.25
 _PLAIN_NAMESPACE = re.compile("[ -~]{0,255}")
-# How often a process asks the masters again for a namespace that they have refused it.
-_ASK_EVERY_SECONDS = 5.0
+# Beyond the pause between probes, since each asks the masters again for a namespace.
+_PAUSE_AFTER_REFUSAL_SECONDS = 4.0
 _LEAST_CLEAR_SECONDS = 10.0  # It may have to outwait a failover and a failed owner's lease.
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
 
@@ -114,9 +116,9 @@ class BlockCache:
         is_plain = _PLAIN_NAMESPACE.fullmatch(self.namespace)
         self._name_in_pool = self.namespace if is_plain else fingerprint(self.namespace)
         self._client: poolkv.Client | None = None
-        self._refusal, self._ask_again_at = "", 0.0
-        self._resting_until = dict.fromkeys(_RESTING_AFTER, 0.0)
-        self._warned_at = -_REST_SECONDS
+        self._is_closed = False
+        self._rest = Rest(self._probe)
+        self._warned_at = -_WARN_EVERY_SECONDS
         renew_after_fork(self)
         try:
             self._connect(Deadline(self.timeout))
@@ -124,6 +126,7 @@ class BlockCache:
             raise  # The configuration is wrong, and time will not mend it.
         except poolkv.Error as error:
             self._warn(error)
+            self._rest.begin(_RESTING_AFTER["lookup"], error)
 
     def is_connected(self) -> bool:
         """Never waits."""
@@ -251,10 +254,11 @@ class BlockCache:
         return True
 
     def close(self) -> None:
-        self._resting_until = dict.fromkeys(_RESTING_AFTER, float("inf"))
+        self._is_closed = True
         self._client = None
 
     def renew(self) -> None:
+        self._rest = Rest(self._probe)
         self._client = None
 
     def _connect(self, deadline: Deadline) -> poolkv.Client:
@@ -263,31 +267,37 @@ class BlockCache:
             client = poolkv.connect(self._socket, deadline.left(), namespace=self._name_in_pool)
         except (poolkv.Refused, poolkv.InvalidArgument) as error:
             poolkv.connect(self._socket, deadline.left()).close()  # Raises if the socket is wrong.
-            self._refusal = f"this engine cannot have its namespace {self.namespace!r} yet: {error}"
-            self._ask_again_at = time.monotonic() + _ASK_EVERY_SECONDS
-            raise poolkv.Refused(self._refusal) from error
+            refusal = f"this engine cannot have its namespace {self.namespace!r} yet: {error}"
+            raise poolkv.Refused(refusal) from error
         self._client = client
         return client
+
+    def _probe(self) -> None:
+        """For another key each time, so that one shard's outage does not make all others miss."""
+        if self._is_closed:
+            return
+        try:
+            store = self._client or self._connect(Deadline(self.timeout))
+        except poolkv.Refused:
+            time.sleep(_PAUSE_AFTER_REFUSAL_SECONDS)
+            raise
+        store.match([os.urandom(16)], self.lookup_timeout, exact=False)
 
     def _keys(self, store: poolkv.Client, names: Iterable[Name], timeout: float) -> list[bytes]:
         keys = [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
         return [key if len(key) <= self._LONGEST else hashlib.sha256(key).digest() for key in keys]
 
     def _ask(self, kind: str, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
-        if deadline.left() == 0 or time.monotonic() < self._resting_until[kind]:
-            deadline.was_in_vain = True
-            return miss
-        try:
-            if self._client is None and time.monotonic() < self._ask_again_at:
-                raise poolkv.Refused(self._refusal)
-            return call(deadline.calls_of(self._client or self._connect(deadline)))
-        except poolkv.InvalidArgument as error:
-            self._warn(error)
-        except poolkv.Error as error:
-            self._warn(error)
-            end = time.monotonic() + _REST_SECONDS
-            for each in _RESTING_AFTER[kind]:
-                self._resting_until[each] = max(self._resting_until[each], end)
+        if cause := self._rest.cause_for(kind):
+            self._warn(cause)
+        elif deadline.left() > 0 and not self._is_closed:
+            try:
+                return call(deadline.calls_of(self._client or self._connect(deadline)))
+            except poolkv.InvalidArgument as error:
+                self._warn(error)
+            except poolkv.Error as error:
+                self._warn(error)
+                self._rest.begin(_RESTING_AFTER[kind], error)
         deadline.was_in_vain = True
         return miss
 
@@ -298,7 +308,7 @@ class BlockCache:
 
     def _warn(self, error: poolkv.Error) -> None:
         now = time.monotonic()
-        if now - self._warned_at >= _REST_SECONDS:
+        if now - self._warned_at >= _WARN_EVERY_SECONDS:
             self._warned_at = now
             _log.warning("going on without poolkv: %s: %s", type(error).__name__, error)
 

@@ -4,6 +4,9 @@ Its keys here name no weights, which only a benchmark may do.
 """
 
 import select
+import time
+from collections.abc import Callable
+from pathlib import Path
 from unittest import mock
 
 import poolkv
@@ -115,3 +118,49 @@ def test_a_match_that_was_cut_short_is_not_taken_for_a_miss(cluster: Cluster) ->
         deadline = _cache.Deadline(2)
         assert cache.match([b""] * 7, deadline) == 2
         assert deadline.was_in_vain
+
+
+class WatchedDeadline(_cache.Deadline):
+    was_spent = False
+
+    def calls_of(self, client: poolkv.Client) -> poolkv.Client:
+        self.was_spent = True
+        return client
+
+
+def test_no_request_asks_an_owner_that_is_away_until_it_is_back(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    (owner,) = start_cluster(masters=1, owners=1, replicas=1).owners
+    cache = _cache.BlockCache(owner.socket)
+
+    def saves() -> bool:
+        return all(cache.save(["name"], [[memoryview(b"block")]], _cache.Deadline(PATIENCE)))
+
+    def is_asked() -> bool:
+        deadline = WatchedDeadline(0.2)
+        assert cache.match(["other"], deadline) == 0
+        return deadline.was_spent
+
+    wait_until(saves, "it saves")
+    owner.kill()
+    wait_until(lambda: not is_asked(), "a lookup has failed")
+    for _ in range(25):  # For more than two pauses between probes.
+        time.sleep(0.1)
+        assert not is_asked()
+    owner.restart()
+    wait_until(saves, "it saves again")
+
+
+PROBING = """
+    import sys, time
+    from poolkv.integrations import _cache, _rest
+    _rest._PAUSE_SECONDS = 0
+    cache = _cache.BlockCache(sys.argv[1], timeout=0.001)
+    time.sleep(0.1)
+"""
+
+
+def test_an_engine_exits_cleanly_while_it_probes(tmp_path: Path) -> None:
+    with worker(PROBING, tmp_path / "no owner") as process:
+        assert process.wait(PATIENCE) == 0

@@ -20,7 +20,7 @@ pytestmark = pytest.mark.timeout(1800)
 SCHEDULER = "v1/core/sched/scheduler.py"
 FLAGS = f"""
     --skip-tokenizer-init --enforce-eager --dtype float32 --kv-cache-memory-bytes {64 * MIB}
-    --gpu-memory-utilization 0.01 --max-num-batched-tokens 384 --max-num-seqs 8
+    --gpu-memory-utilization 0.01 --max-num-batched-tokens 384 --max-num-seqs 8 --disable-log-stats
 """
 # A change of meaning under the same names: the count of tokens to load leaves out the first 256.
 MISLEADING = """
@@ -52,7 +52,8 @@ def running_on(folder, edit):
 def qualify(model, pooled):
     command = [sys.executable, "-m", "poolkv.integrations.qualify", "--port", str(free_port())]
     command += ["vllm", model, *FLAGS.split(), *pooled]
-    return subprocess.run(command, env=os.environ | ENVIRONMENT, text=True, capture_output=True)
+    environment = os.environ | ENVIRONMENT | {"VLLM_API_KEY": "of the deployment"}
+    return subprocess.run(command, env=environment, text=True, capture_output=True)
 
 
 def test_a_build_is_refused_until_it_is_qualified_and_then_hits(cluster, tmp_path, records):

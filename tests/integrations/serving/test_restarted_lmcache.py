@@ -1,13 +1,14 @@
-"""LMCache's server restarts, and misses no heartbeat."""
+"""LMCache's server restarts, and misses no heartbeat. Then it crashes before a load."""
 
 import json
+import signal
 from contextlib import ExitStack
 
 import pytest
 from test_stalled_lmcache import child_with_argument
 
 from engines import PATIENT, documented_config, lmcache_server
-from harness import accepts_connections, running, wait_until
+from harness import PATIENCE, accepts_connections, running, wait_until
 from random_model import prompt, write_model
 from vllm_servers import REQUEST_PATIENCE, on_lmcache, serving
 
@@ -29,7 +30,7 @@ def test_vllm_uses_lmcache_again_after_a_quick_restart(start_cluster, tmp_path, 
             "lmcache.mp.mp_transfer_mode": mode,
             "lmcache.mp.heartbeat_interval": HEARTBEAT,
         }
-        flags = [flag, json.dumps(transfer)]
+        flags = [flag, json.dumps(transfer), "--worker-extension-cls", "vllm_edits.Edits"]
         (server,) = stack.enter_context(serving(write_model(tmp_path), flags))
         tokens = prompt("restarted", 600)
         computed = server.complete(tokens)
@@ -39,7 +40,7 @@ def test_vllm_uses_lmcache_again_after_a_quick_restart(start_cluster, tmp_path, 
         command = lmcache.cmdline()
         lmcache.kill()
         wait_until(lambda: not accepts_connections(port), "it has ended")
-        stack.enter_context(running(*command))
+        restarted = stack.enter_context(running(*command))
         wait_until(lambda: accepts_connections(port), "it is back", REQUEST_PATIENCE)
         wait_until(lambda: "Finished re-registering" in server.log(), "it is told", 5 * HEARTBEAT)
 
@@ -50,3 +51,9 @@ def test_vllm_uses_lmcache_again_after_a_quick_restart(start_cluster, tmp_path, 
             return answer.cached_tokens == 512
 
         wait_until(loads_them, "the chunks are loaded", REQUEST_PATIENCE)
+
+        server.finish_saves_and_forget()
+        crash = {"method": "kill_before_next_load", "args": [str(restarted.pid)]}
+        server.call("/collective_rpc", crash)
+        server.complete(tokens).check_against(computed)
+        assert restarted.wait(PATIENCE) == -signal.SIGKILL

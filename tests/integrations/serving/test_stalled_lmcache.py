@@ -104,8 +104,10 @@ def test_a_request_that_does_not_fit_beside_it_holds_up_no_other(stalled, client
     server.complete(prompt("small", 20))
 
 
-def test_they_are_free_again_once_it_has_died(stalled):
+def test_a_clear_fails_and_they_are_free_again_once_it_has_died(stalled):
     server, lmcache, computed = stalled
+    cleared = server.call("/reset_prefix_cache?reset_external=true", {})
+    assert not json.loads(cleared)["success"]
     lmcache.kill()
     wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held")
     server.finish_saves_and_forget()

@@ -1,6 +1,7 @@
 """Two vLLM servers, with the documented timeouts, answer a stream of requests as poolkv fails."""
 
 import itertools
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
@@ -108,6 +109,6 @@ def test_every_request_gets_the_same_tokens(start_cluster, tmp_path):
                     stream.wait_for_answers()
                 stream.wait_for_hits()
         for server in servers:
-            assert "going on without poolkv" in server.log()
+            assert re.search("WARNING .* going on without poolkv", server.log())
             server.finish_saves_and_forget()
             assert server.is_healthy()

@@ -6,11 +6,11 @@ stalled goes on with them later: it would store another request's pages, or writ
 
 from __future__ import annotations
 
-import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 from weakref import WeakSet
 
@@ -19,8 +19,16 @@ from zmq.utils.monitor import recv_monitor_message
 
 from poolkv.integrations.vllm.connector._refusals import require
 
+_PATIENCE_HEARTBEATS = 3
+# A worker that copies for itself waits for the answers to these, within a step.
+_AWAITED_CALLS = ("commit_retrieve", "commit_store", "prepare_retrieve", "prepare_store")
 _POLL_SECONDS = 0.005
 _CONNECT_FAILED = zmq.EVENT_CLOSED
+
+
+def patience_of(adapter: Any) -> float:
+    """The seconds for which anything in a running engine waits for LMCache's server."""
+    return float(min(_PATIENCE_HEARTBEATS * adapter._heartbeat_interval, adapter._mq_timeout))
 
 
 class _Server:
@@ -86,6 +94,9 @@ class Transfers:
         adapter._health_event = _Health(adapter, self._server)
         self._absences_seen = 0
         self._orphans: WeakSet[Any] = WeakSet()  # Sent to a server that has ended since.
+        for name in _AWAITED_CALLS:
+            call = getattr(adapter.req_client, name)
+            setattr(adapter.req_client, name, partial(self._call_impatiently, call))
 
     def note_orphans(self) -> None:
         """Also before a transfer begins, so that it is not taken for one of an earlier server."""
@@ -116,9 +127,9 @@ class Transfers:
             for table, entries in hidden:
                 table.update(entries)
 
-    def wait(self, patience: float = math.inf) -> bool:
+    def wait(self, is_patient: bool = True) -> bool:
         """False if the server may still copy some pages."""
-        deadline = time.monotonic() + min(patience, self._adapter._mq_timeout)
+        deadline = time.monotonic() + (patience_of(self._adapter) if is_patient else 0)
         while any(map(self._is_under_way, self._futures())):
             if time.monotonic() >= deadline:
                 return False
@@ -128,6 +139,26 @@ class Transfers:
 
     def close(self) -> None:
         self._server.close()
+
+    def _call_impatiently(self, call: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        future = call(*args, **kwargs)
+        future.wait = partial(self._wait_for_answer, future.is_done_)
+        return future
+
+    def _wait_for_answer(self, is_answered: threading.Event, timeout: float | None = None) -> bool:
+        """The server touches no page in such a transfer, so it can be given up at any time.
+
+        After one that is late, all others miss until a heartbeat has been answered.
+        """
+        health = self._adapter._health_event
+        patience = patience_of(self._adapter)
+        deadline = time.monotonic() + (patience if timeout is None else min(timeout, patience))
+        while not is_answered.wait(_POLL_SECONDS):
+            if time.monotonic() >= deadline:
+                health.clear()
+            if not health.is_set():
+                return False
+        return True
 
     def _futures(self) -> list[Any]:
         loads = [future for future, _ in self._adapter.retrieve_futures.values()]

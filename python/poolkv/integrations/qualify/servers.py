@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import re
+import secrets
 import signal
 import socket
 import subprocess
@@ -38,10 +39,9 @@ class Server(ABC):
     flag: ClassVar[str]
     """It names the backend. Without the pool, all flags that begin as `_pool_flags` does go."""
     _pool_flags: ClassVar[str]
-    _added_flags: ClassVar[tuple[str, ...]] = ()
 
     def __init__(self, arguments: list[str], environment: dict[str, str], port: int | None) -> None:
-        self._arguments = [*arguments, *self._added_flags]
+        self._arguments = arguments
         self._environment = environment | _NO_USAGE_REPORTS
         self._port = port or 0
 
@@ -128,8 +128,8 @@ class Server(ABC):
             return True
         return False
 
-    def _key_for(self, path: str) -> str | None:
-        return self._value_of("--api-key")
+    @abstractmethod
+    def _key_for(self, path: str) -> str | None: ...
 
     def _value_of(self, flag: str) -> str | None:
         for word, following in pairwise([*self._arguments, ""]):
@@ -152,7 +152,13 @@ class Vllm(Server):
     command = ("vllm.entrypoints.cli.main", "serve")
     backend = "PoolKVConnector"
     flag = _pool_flags = "--kv-transfer-config"
-    _added_flags = ("--enable-prompt-tokens-details",)
+
+    def __init__(self, arguments: list[str], environment: dict[str, str], port: int | None) -> None:
+        """With the counts that it must show, and a key that replaces one from any other place."""
+        self._key = secrets.token_hex()
+        kept = (each for each in arguments if each.replace("_", "-") != "--disable-log-stats")
+        added = ["--enable-prompt-tokens-details", "--api-key", self._key]
+        super().__init__([*kept, *added], environment, port)
 
     def answer(self, prompt: Prompt, **more: object) -> Answer:
         body = {"prompt": prompt, "max_tokens": _ANSWER_TOKENS, "temperature": 0, "logprobs": 0}
@@ -170,6 +176,9 @@ class Vllm(Server):
         hits = re.compile(r'^vllm:poolkv_requests_total{.*outcome="hit".*} (\S+)$', re.MULTILINE)
         if sum(map(float, hits.findall(self.call("/metrics")))) < count:
             raise NotQualified("the server found blocks, and failed to load them")
+
+    def _key_for(self, path: str) -> str | None:
+        return self._key
 
 
 class Sglang(Server):
@@ -196,7 +205,7 @@ class Sglang(Server):
 
     def _key_for(self, path: str) -> str | None:
         of_admin = None if path == "/generate" else self._value_of("--admin-api-key")
-        return of_admin or super()._key_for(path)
+        return of_admin or self._value_of("--api-key")
 
 
 SERVERS: dict[str, type[Server]] = {"sglang": Sglang, "vllm": Vllm}

@@ -29,6 +29,7 @@ from poolkv.integrations.vllm.weights.watcher import log_facts, watcher_of
 # A key covers all of vLLM's offloading config but for what is listed here, so that a field which a
 # later vLLM adds costs hits until it is listed, and never gives a wrong chunk.
 _NOT_IN_KEYS = ("enable_kv_cache_events", "extra_config", "engine_id", "default_num_blocks")
+_MODEL_FIELDS = ("name", "max_model_len")  # The watcher's name has whatever these decide.
 _REPLICA_FIELDS = ("data_parallel_index", "data_parallel_size", "data_parallel_rank_local")
 
 _log = logging.getLogger("vllm.poolkv")
@@ -41,7 +42,8 @@ def _chunk_format(config: Any) -> dict[str, Any]:
         del facts[name]
     for name in _REPLICA_FIELDS:
         del facts["parallel"][name]
-    del facts["model"]["name"]
+    for name in _MODEL_FIELDS:
+        del facts["model"][name]
     return facts
 
 
@@ -86,7 +88,8 @@ class PoolKVTier(SecondaryTierManager):
         **settings: Any,
     ) -> None:
         super().__init__(offloading_spec, parent_ctx, tier_type, backpressure_detector, access_mode)
-        self._format = fingerprint([_chunk_format(offloading_spec.config), self.block_size_bytes])
+        chunk_facts = _chunk_format(offloading_spec.config) | {"bytes": self.block_size_bytes}
+        self._format = fingerprint(chunk_facts)
         self._watcher = watcher_of(offloading_spec.config.engine_id)
         refuse_untrue_hashes(self._watcher.config)
         _refuse_unknown_sources(self._watcher.config, self.access_mode.value != "read")
@@ -104,7 +107,7 @@ class PoolKVTier(SecondaryTierManager):
         self._tags: dict[str, ChunkTags] = {}  # Of the requests that this step has looked up.
         if self.access_mode.value != "read":
             self._watcher.resets.clear_pool = self._cache.clear
-        log_facts(namespace=self._cache.namespace, values={"format": self._format})
+        log_facts(namespace=self._cache.namespace, values=chunk_facts)
         self._lookups = _Lookups(tier_type, self._contains)
         self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(
             threads, self._cache.has_credit

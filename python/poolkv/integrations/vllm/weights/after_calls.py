@@ -8,13 +8,14 @@ from typing import Any
 
 import vllm.envs
 
-from poolkv.integrations._versions import has_old_vllms_faults
-
 
 def drop_unread_answers(executor: Any, error: RuntimeError) -> None:
-    """0.32 stops at the first rank's failure, and gives the others' answers to the next call."""
-    has_queues = has_old_vllms_faults() and hasattr(executor, "response_mqs")
-    if not (has_queues and str(error).startswith("Worker failed")):
+    """An executor stops at the first rank's failure.
+
+    Unless it numbers its calls, as 0.36 does, it then gives the others' answers to the next call.
+    """
+    mixes_answers = hasattr(executor, "response_mqs") and not hasattr(executor, "_next_rpc_id")
+    if not (mixes_answers and str(error).startswith("Worker failed")):
         return
     mark = uuid.uuid4().hex
     executor.rpc_broadcast_mq.enqueue((pickle.dumps(_echo), (mark,), {}, None))
