@@ -127,12 +127,12 @@ test-releases: programs engines
 	  $(addprefix test-release-,$(ENGINE_RELEASES))
 
 test-release-vllm-%: programs $(VLLM_CPU)/has-poolkv $(OVERLAYS)/vllm-%/installed
-	PYTHONPATH=$(OVERLAYS)/vllm-$* $(call PYTEST,$(VLLM_CPU)) \
-	  tests/integrations/releases/test_vllm_release.py
+	PYTHONPATH=$(OVERLAYS)/vllm-$* $(call PYTEST,$(VLLM_CPU)) -n 2 --dist loadfile \
+	  tests/integrations/releases/test_vllm_*.py
 
 test-release-sglang-%: programs $(VLLM_CPU)/has-poolkv $(OVERLAYS)/sglang-%/installed
-	PYTHONPATH=$(OVERLAYS)/sglang-$* $(call PYTEST,$(VLLM_CPU)) \
-	  tests/integrations/releases/test_sglang_release.py
+	PYTHONPATH=$(OVERLAYS)/sglang-$* $(call PYTEST,$(VLLM_CPU)) -n 2 --dist loadfile \
+	  tests/integrations/releases/test_sglang_*.py
 
 # In namespaces of its own, so that its pods and their network end with it.
 test-deploy: wheel image chart python released $(VENV)/requirements-test $(TOOLS)/etcd \

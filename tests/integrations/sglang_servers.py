@@ -15,7 +15,7 @@ from harness import Node, free_port
 from poolkv.integrations.qualify.servers import Sglang
 
 _FLAGS = """
-    --device cpu --attention-backend torch_native --dtype float32 --skip-tokenizer-init
+    --device cpu --attention-backend torch_native --dtype float32
     --max-total-tokens 4096 --page-size 64 --disable-overlap-schedule --grammar-backend none
     --enable-hierarchical-cache --hicache-ratio 2 --hicache-mem-layout page_first_direct
     --hicache-io-backend direct --hicache-storage-prefetch-policy wait_complete --sleep-on-idle
@@ -47,10 +47,14 @@ def on_poolkv(owner: Node, **settings: object) -> list[str]:
 
 
 @contextmanager
-def serving(model: Path, *flags_of_each: list[str]) -> Iterator[list[Sglang]]:
+def serving(
+    model: Path, *flags_of_each: list[str], has_tokenizer: bool = False
+) -> Iterator[list[Sglang]]:
     """Starts the servers side by side."""
+    tokens = ["--skip-server-warmup"] if has_tokenizer else ["--skip-tokenizer-init"]
     servers = [
-        Sglang(flags_for(model) + each, environment(), free_port()) for each in flags_of_each
+        Sglang([*flags_for(model), *tokens, *each], environment(), free_port())
+        for each in flags_of_each
     ]
     with ExitStack() as stack:
         with ThreadPoolExecutor() as threads:

@@ -18,7 +18,8 @@ def _go_on_forking(config):
 current_platform.check_and_update_config = _go_on_forking
 registry._run_in_subprocess = lambda inspect: inspect()
 # The CPU build has no kernel that gives Mamba's state from within a step, and crashes on a prompt.
-del MambaMixer2.get_kv_cache_spec
+if "get_kv_cache_spec" in vars(MambaMixer2):
+    del MambaMixer2.get_kv_cache_spec
 
 if __name__ == "__main__":
     main()

@@ -36,7 +36,8 @@ class Fleet:
 def fleet(cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("sharing")
     lora = ["--enable-lora", "--lora-modules", f"tuned={write_adapter(folder / 'tuned', seed=1)}"]
-    first, second = (lora + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
+    flags = [*lora, "--worker-extension-cls", "vllm_prefixes.Prefixes"]
+    first, second = (flags + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
     with serving(write_model(folder / "model"), lora, first, second) as servers:
         yield Fleet(*servers)
 

@@ -1,6 +1,7 @@
 """Stands in for SGLang's kernels on a CPU. Torch does the two copies of its hierarchical cache."""
 
 import builtins
+import sys
 from types import SimpleNamespace
 
 import torch
@@ -42,3 +43,15 @@ builtins.transfer_kv_all_layer_direct_lf_pf = _to_host
 builtins.transfer_kv_per_layer_direct_pf_lf = _to_device
 torch.cpu.Event = _EventThatHasHappened
 torch.cuda.cudart = lambda: SimpleNamespace(cudaHostRegister=_succeed, cudaHostUnregister=_succeed)
+
+# Its modules for Qwen look these up as they are imported, and the tests' model calls none.
+_operators = torch.library.Library("sgl_kernel", "FRAGMENT")
+for _name in (
+    "fused_qk_gemma_rmsnorm_cpu",
+    "fused_qk_gemma_rmsnorm_with_gate_cpu",
+    "fused_qkvzba_split_reshape_cat_contiguous_cpu",
+    "fused_qkvzba_split_reshape_cat_cpu",
+    "fused_sigmoid_mul_cpu",
+):
+    _operators.define(f"{_name}(Tensor x) -> Tensor")
+sys.modules["sgl_kernel.mamba"] = sys.modules[__name__]
