@@ -183,9 +183,11 @@ enum class Safeguard {
   kKeepDoubt,             // No restart ends that doubt.
   kKeepRowsOfPool,        // It costs no row of a value that the pool has kept.
   kAwaitUnreadDisk,       // A disk that cannot be read may still have last copies,
-  kAwaitBesideStandIn,    // even while another is used in its place.
+  kAwaitBesideNewDrives,  // even while another is used in its place.
   kCheckDiskWriter,       // Only the disk of an awaited run ends that wait,
-  kSignNoStandIn,         // and no other gets such a label meanwhile.
+  kListUnknownDrives,     // and any other's label says that it lacks that one.
+  kMarkBeforeWriting,     // A new disk takes no copy until the root knows of it.
+  kRememberUnbrokenRuns,  // No run vouches for a missing drive beyond one that may have forgotten.
   kTellOfUnusedDisk,      // No heir looks for the disk of a run that had none.
   kCheckDiskMark,         // A disk with fewer syncs than the masters know of is an old copy.
   kMarkOnShards,          // Any shard commits those marks, so none is lost with the root,

@@ -9,6 +9,7 @@ poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_re
   mirror_feeds_test.cc reachability_test.cc mirror_reads_test.cc runs_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
   row_trust_test.cc several_drives_test.cc unequal_drives_test.cc
+  lacking_drives_test.cc
   crc_migration_test.cc credit_test.cc backlog_test.cc repairs_test.cc routing_test.cc owners_runs_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(copy_table_test SOURCES copy_table_test.cc LIBRARIES poolkv_owner_core)
@@ -93,7 +94,7 @@ if(POOLKV_SABOTAGE)
                          write-out-before-going move-pins-at-shutdown)
   list(APPEND tests DiskRestarts.AnUnclosed* DiskRestarts.AnUnclosed* DiskRestarts.AnOldCopy*
                     DiskRestarts.LastCopiesOutlast* DiskRestarts.AnOwnerGoesOnlyOnce* Shutdowns.OnlyPins*)
-  list(APPEND safeguards await-beside-stand-in check-disk-writer sign-no-stand-in)
+  list(APPEND safeguards await-beside-new-drives check-disk-writer list-unknown-drives)
   list(APPEND tests DiskRestarts.RepairFills* DiskRestarts.OldCopiesOf* DiskRestarts.OldCopiesOf*)
   list(APPEND safeguards tell-of-unused-disk hand-back-copies leave-to-found-rows doubt-failed-syncs)
   list(APPEND tests DiskRestarts.ADiskThatTheLast* *.NothingIsEvictedFromDisks* *.NothingIsEvictedForWant*
@@ -145,6 +146,8 @@ if(POOLKV_SABOTAGE)
                          report-failed-reads guard-restarts await-slow-disks)
   list(APPEND tests SeveralDrives.* BadRows.AfterAnError* BadRows.AStopReadsTheRows* BadRows.NoRemoval*
                     BadRows.NoRemoval* BadRows.NoRestart* *.FormerHoldersOutwait*)
+  list(APPEND safeguards mark-before-writing remember-unbroken-runs)
+  list(APPEND tests LackingDrives.ANewDisk* LackingDrives.NoRunVouches*)
   list(APPEND safeguards log-settling)
   list(APPEND tests *.NoFailoverHidesARewritten*)
   list(APPEND safeguards fill-new-disk)

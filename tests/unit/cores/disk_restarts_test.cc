@@ -431,7 +431,7 @@ TEST_F(ForeignDisks, AreErasedOnlyIfTheOrderNamesTheirFleet) {
   EXPECT_EQ(rig_.drive(1).rows().size(), rows);
 }
 
-TEST_F(DiskRestarts, RepairFillsAStandInWhileTheOldDiskIsAwaited) {
+TEST_F(DiskRestarts, RepairFillsANewDiskWhileTheOldDiskIsAwaited) {
   put_more(2 * kInAPool);
   ASSERT_TRUE(goes(0));
   const MemoryDrive own = std::exchange(rig_.drive(0), MemoryDrive(4 * Rig::kPoolBytes));

@@ -344,7 +344,7 @@ Rig::Rig(size_t owners, Duration age, bool has_keepers, uint64_t disk_bytes, siz
   for (size_t host = 0; host < owners; ++host) {
     start(host);
   }
-  pass(500ms);
+  pass(disk_bytes > 0 ? 1s : 500ms);  // A new disk waits until the root knows of it.
   POOLKV_CHECK(put_and_get({}));
 }
 

@@ -51,24 +51,6 @@ TEST_F(SeveralDrives, OneThatIsLeftOutWithLastCopiesIsAwaitedThroughAStop) {
   EXPECT_EQ(count_readable(), last_);
 }
 
-// Values may have ended in that run, and masters that have restarted may have forgotten it.
-TEST_F(SeveralDrives, OneThatMissedARunWaitsForTheOrder) {
-  put_more(8);
-  lose_second_owner();
-  ASSERT_TRUE(goes(0));
-  MemoryDrive left_out = rig_.drive(0, 1);
-  ASSERT_TRUE(left_out.label().is_closed_cleanly);
-  left_out.label().master_runs = {protocol::MasterRun{1}};
-  boot_on({rig_.drive(0, 0), rig_.drive(0, 2)});
-  rig_.pass(2s);
-  ASSERT_TRUE(goes(0));
-  boot_on({left_out, rig_.drive(0, 0), rig_.drive(0, 1)});
-  EXPECT_FALSE(finishes());
-  rig_.give({.action = protocol::Action::kReclaimDisks});
-  ASSERT_TRUE(finishes());
-  EXPECT_EQ(count_readable(), last_);
-}
-
 TEST_F(SeveralDrives, NoOldCopyOfOnePassesForIt) {
   put_more(8);
   const MemoryDrive old_copy = rig_.drive(0, 1);

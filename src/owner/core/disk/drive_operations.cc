@@ -8,8 +8,9 @@ namespace poolkv::owner {
 using protocol::DiskState;
 
 void DriveOperations::begin() {
-  state_ = DiskState::kWorking;
-  ailed_for_ = {};
+  if (std::exchange(state_, DiskState::kWorking) != DiskState::kWorking) {
+    ailed_for_ = {};
+  }
 }
 
 void DriveOperations::write(DiskCopy& copy, Extent from, Done done) {

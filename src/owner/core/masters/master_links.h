@@ -110,6 +110,9 @@ class MasterLinks {
   size_t shards_never_whole() const;
   void forget_wholeness(GroupId shard) { groups_[raw(shard)].has_been_whole = false; }
   bool is_every_value_readable() const;
+  // Whether some epoch has ended between a revocation and the next renewal. A revocation tells of
+  // no commit, so this owner could not convict masters that have forgotten it.
+  bool has_unwitnessed_end() const { return has_unwitnessed_end_; }
   bool can_ask(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
@@ -168,6 +171,7 @@ class MasterLinks {
     Percent admitted_saves = kAll;
     uint64_t revocations = 0;  // In this epoch.
     bool owes_confirmation = false;
+    bool has_revoked_since_renewal = false;
     bool has_been_whole = false;
     bool is_readable = false;
     bool is_crowded = false;
@@ -201,6 +205,7 @@ class MasterLinks {
   SuspectDisks suspect_disks_;
   MasterRuns runs_;
   bool holds_check_ins_ = false;
+  bool has_unwitnessed_end_ = false;
   // In a row. They are counted and not timed, so that an owner that was paused asks first.
   int renewals_without_quorum_ = 0;
   std::vector<Group> groups_;

@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kTurnOfAShard = protocol::kRenewalInterval;
 constexpr Duration kTurnOfAllShards = 3 * kTurnOfAShard;
-// A run that is left out counts as one that wrote another disk, which only prolongs a wait.
-constexpr size_t kMostUnconfirmedRuns = 256;
 
 }  // namespace
 
@@ -20,37 +18,11 @@ void DiskMarks::on_noted(GroupId shard, DiskMark mark) {
   heard_.insert(shard);
   if (mark.writer == state_.self) {
     noted_ = std::max(noted_, mark);
-  } else {
-    committed_[mark.writer] = std::max(committed_[mark.writer], mark.syncs);
   }
-}
-
-void DiskMarks::on_found(const DiskLabel& label, uint64_t syncs, DiskMark of_root) {
-  found_ = *label.unconfirmed;
-  if (found_.size() >= kMostUnconfirmedRuns) {
-    found_.erase(found_.begin() + 1);
-  }
-  found_.push_back({label.writer, syncs});
-  committed_[of_root.writer] = std::max(committed_[of_root.writer], of_root.syncs);
-}
-
-// The marks of the runs before the first were judged by the time that it signed a plain label.
-bool DiskMarks::shows_old_copy() const {
-  const auto is_beyond_found = [&](const auto& committed) {
-    const auto& [writer, syncs] = committed;
-    const auto run = std::ranges::find(found_, writer, &DiskMark::writer);
-    return run != found_.end() ? run->syncs < syncs : writer > found_.front().writer;
-  };
-  return std::ranges::any_of(committed_, is_beyond_found) && enforced(Safeguard::kCheckDiskMark) &&
-         enforced(Safeguard::kCheckDiskWriter);
 }
 
 bool DiskMarks::has_heard_every_group() const {
   return heard_.size() == state_.settings.shards || !enforced(Safeguard::kAwaitEveryMark);
-}
-
-std::vector<DiskMark> DiskMarks::for_label() const {
-  return enforced(Safeguard::kKeepUnconfirmed) ? found_ : std::vector<DiskMark>{};
 }
 
 void DiskMarks::on_reached(uint64_t syncs) {

@@ -7,25 +7,17 @@
 
 namespace poolkv::owner {
 
-// Tells a disk from an old copy of it. Each sync that has covered a write takes the disk to a new
-// *mark*, which the masters keep. A disk that falls short of one is an old copy.
+// Lets an heir tell a disk from an old copy of it. Each sync that has covered a write takes the
+// disk to a new *mark*, which the masters keep. DriveSet holds the labels against those marks.
 //
 // Any one group that commits a mark is enough. It is offered to the shards in turn, and to the root
 // if none takes it. So an heir must hear every group, and until then its disk is *unconfirmed*.
-// Its syncs go on meanwhile, so its label keeps the marks at which the earlier runs left it.
 class DiskMarks {
  public:
   DiskMarks(const LocalState& state, MasterLinks& links) : state_(state), links_(links) {}
 
   void on_noted(GroupId shard, protocol::DiskMark mark);
-
-  // An heir's disk is unconfirmed from the first of these calls to the second.
-  void on_found(const DiskLabel& label, uint64_t syncs, protocol::DiskMark of_root);
-  void forget_found() { found_.clear(); }
-  bool is_unconfirmed() const { return !found_.empty(); }
-  bool shows_old_copy() const;
   bool has_heard_every_group() const;
-  std::vector<protocol::DiskMark> for_label() const;
 
   void on_reached(uint64_t syncs);
   void poll();
@@ -38,8 +30,6 @@ class DiskMarks {
   const LocalState& state_;
   MasterLinks& links_;
 
-  std::vector<protocol::DiskMark> found_;      // One for each run, the earliest first.
-  std::map<Incarnation, uint64_t> committed_;  // By earlier run, as far as the groups have told.
   std::set<GroupId> heard_;
 
   protocol::DiskMark first_;  // These three are this run's.
