@@ -645,8 +645,10 @@ SCENARIOS = {
     "procedures": operated(operate(*procedures.PROCEDURES, procedures.recover_without_owners)),
     "credentials": operated(operate(procedures.change_credentials)),
     "upgrade": Scenario(operate(*upgrades.STEPS), Shape(owners=4, released=True), BOTH_CLIENTS),
-    "plain-upgrade": Scenario(
-        operate(*upgrades.STEPS), replace(PLAIN, owners=4, released=True), BOTH_CLIENTS
+    "kept-upgrade": Scenario(
+        operate(*upgrades.STEPS),
+        replace(KEPT, links="plain", disk="96MiB", drives=2, released=True),
+        BOTH_CLIENTS,
     ),
     "twins": operated(operate(*slips.TWINS)),
     "successions": operated(operate(*slips.SUCCESSIONS)),

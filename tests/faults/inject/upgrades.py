@@ -1,8 +1,11 @@
 """The rolling upgrade from release 0.4 of docs/operating/upgrades.md. It may lose no value."""
 
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+from faults.inject.cluster import Owner
+from faults.inject.kept_pools import TAKEN_OVER, await_keeper, saying
 from faults.inject.procedures import restart
 from faults.inject.process import Daemon
 from faults.inject.rig import Rig
@@ -12,10 +15,22 @@ from faults.record.workloads import COLD
 from released import RELEASED_BIN, RELEASED_VERSION, use_programs
 
 
+def restart_with_pool(rig: Rig, owner: Owner) -> None:
+    await_keeper(owner)
+    with saying(TAKEN_OVER, [owner]):
+        owner.signal(signal.SIGUSR2)
+        owner.await_exit()
+        owner.start()
+    rig.order("wait", owner.name, "--timeout", "20s")
+
+
 def roll(rig: Rig, daemons: list[Daemon], programs: Path) -> None:
     for daemon in daemons:
         use_programs(daemon, programs)
-        restart(rig, daemon)
+        if rig.cluster.shape.keepers and isinstance(daemon, Owner) and rig.random.random() < 0.6:
+            restart_with_pool(rig, daemon)
+        else:
+            restart(rig, daemon)
         is_old = f'version="{RELEASED_VERSION}"' in daemon.page("/metrics")
         if is_old != (programs == RELEASED_BIN):
             raise Stuck(f"{daemon.name} does not run the program in {programs}")
