@@ -63,10 +63,14 @@ std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags) {
     PyErr_Clear();
     return nullptr;
   }
-  return {buffer.release(), [](Py_buffer* borrowed) {
-            PyBuffer_Release(borrowed);
-            delete borrowed;
-          }};
+  const std::shared_ptr<Py_buffer> lent(buffer.release(), [](Py_buffer* borrowed) {
+    PyBuffer_Release(borrowed);
+    delete borrowed;
+  });
+  // Some exporters, such as PyArrow's tensors, ignore the flags and give what they have.
+  const bool is_as_asked = PyBuffer_IsContiguous(lent.get(), 'C') != 0 &&
+                           (lent->readonly == 0 || (flags & PyBUF_WRITABLE) == 0);
+  return is_as_asked ? lent : nullptr;
 }
 
 bool holds_pointers(nb::handle object) {
