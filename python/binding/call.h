@@ -17,6 +17,7 @@ class Call {
   explicit Call(Loans loans) : loans_(std::move(loans)) {}
   virtual ~Call() = default;
 
+  // It may be on a thread of the queue, where nobody would catch a lack of memory.
   virtual void run(Timeout timeout) = 0;
   // Gives the caller's buffers back, and makes the result a Python object.
   virtual void settle() = 0;
@@ -116,10 +117,16 @@ class CallOf final : public Call {
   CallOf(Client client, Work work, Loans loans)
       : Call(std::move(loans)), client_(std::move(client)), work_(std::move(work)) {}
 
-  void run(Timeout timeout) override { outcome_.emplace((*work_)(*client_, timeout)); }
+  void run(Timeout timeout) override {
+    try {
+      outcome_.emplace((*work_)(*client_, timeout));
+    } catch (const std::bad_alloc&) {
+      outcome_.reset();
+    }
+  }
 
   void settle() override {
-    result_ = ToPython()(*std::move(outcome_));
+    result_ = outcome_ ? ToPython()(*std::move(outcome_)) : nb::handle(PyExc_MemoryError)();
     return_buffers();
     work_.reset();
     client_.reset();
@@ -128,7 +135,7 @@ class CallOf final : public Call {
  private:
   std::optional<Client> client_;
   std::optional<Work> work_;
-  std::optional<std::invoke_result_t<Work&, Client&, Timeout>> outcome_;
+  std::optional<std::invoke_result_t<Work&, Client&, Timeout>> outcome_;  // None without memory.
 };
 
 }  // namespace poolkv::python

@@ -1,5 +1,6 @@
 #include <poolkv/queue.h>
 
+#include <bit>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -84,6 +85,8 @@ Ticket Runner::post(Timeout timeout, std::function<void(Timeout)> call) {
     return 0;
   }
   const std::lock_guard lock(mutex_);
+  // The threads then need no memory to complete a call.
+  completed_.reserve(std::bit_ceil(completed_.size() + jobs_.size() + 1));
   const Ticket ticket = ++last_ticket_;
   Job& job = jobs_[ticket];
   job.due = Clock::now() + Deadline(timeout).left();
@@ -127,8 +130,10 @@ std::vector<Ticket> Runner::drain() {
     return {};
   }
   const std::lock_guard lock(mutex_);
+  std::vector<Ticket> completed = completed_;
+  completed_.clear();
   event_.clear();
-  return std::exchange(completed_, {});
+  return completed;
 }
 
 void Runner::work() {
