@@ -57,16 +57,18 @@ class FileDrive final : public Drive {
   void read(DiskOpId id, const DiskRow& row, std::optional<Extent> into) override;
   void sync(DiskOpId id, const DiskLabel& label) override;
   void clear(DiskRowId row) override;
+  void erase() override;
   void abandon(DiskOpId id) override;
 
  private:
   // What the index's thread has yet to do.
   struct IndexWork {
     bool opens = false;
+    bool erases = false;
     bool writes_clears = false;
     std::optional<std::pair<DiskOpId, DiskLabel>> sync;
 
-    bool is_due() const { return opens || writes_clears || sync; }
+    bool is_due() const { return opens || erases || writes_clears || sync; }
   };
 
   FileDrive(DriveOptions options, std::unique_ptr<DiskProcess> process);
@@ -81,6 +83,8 @@ class FileDrive final : public Drive {
   Result<> reserve_room(DiskChannel& disk);
   Result<DiskContents> open_files(DiskChannel& disk);
   void drop_torn_rows(std::vector<DiskRow>& rows);
+  Result<> erase_files(DiskChannel& disk);
+  Result<> erase_if_due(DiskChannel& disk);
   Result<> sync_files(DiskChannel& disk, const DiskLabel& label);
 
   void read_values(DiskChannel& disk);
@@ -98,6 +102,7 @@ class FileDrive final : public Drive {
   DiskIndex index_;
   PieceQueue reads_;  // Apart from the writes, so that no read waits behind one.
   PieceQueue writes_;
+  bool is_erasure_due_ = false;
   bool has_sized_values_ = false;
   bool is_listed_twice_ = false;
 

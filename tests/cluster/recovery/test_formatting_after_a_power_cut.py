@@ -4,8 +4,10 @@ import shutil
 
 import pytest
 
-from harness import Cluster, Node, complaint, metric, output_of, wait_until
+from harness import Cluster, Node, complaint, metric, output_of, put_eventually, wait_until
 from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
+
+SECRET = b"what the former fleet has stored"
 
 
 def format_anew(fleet: Cluster, after_a_power_cut: bool) -> str:
@@ -46,13 +48,15 @@ def test_running_owners_use_their_disks_in_a_new_fleet(
     start_cluster: Start, rebooted: bool
 ) -> None:
     fleet = start_with_disks(start_cluster, "64MiB")
-    put_on_disks(fleet, [("key", b"value")])
+    put_on_disks(fleet, [("key", SECRET)])
+    assert all(SECRET in files_of(owner)["poolkv.values"] for owner in fleet.owners)
     former = format_anew(fleet, rebooted)
     if rebooted:
         await_advice(fleet, former, "o0, o1")
         fleet.tool("erase-disks", former)
     wait_until(lambda: all(map(works, fleet.owners)), "disks work", 15)
     wait_until(lambda: not fleet.status()["warnings"], "the status is content")
+    assert not any(SECRET in file for owner in fleet.owners for file in files_of(owner).values())
 
     put_on_disks(fleet, [("later", b"saved")])
     shut_down(fleet.owners)
@@ -76,7 +80,7 @@ def test_the_order_erases_only_the_disks_of_the_fleet_that_it_names(start_cluste
     boot([stranger, fresh])
     wait_until(lambda: stranger.is_ready() and fresh.is_ready() and works(fresh), "they run")
     with fresh.connect() as store:
-        store.put("current", b"saved", pin=True)
+        put_eventually(store, "current", b"saved", pin=True)  # Once it has heard of the other.
     wait_until(lambda: metric(fresh, "disk_copies") == 1, "it is written")
     await_advice(fleet, others_id, "o1")
 

@@ -1,12 +1,14 @@
 """A fleet before format 13 takes no harm from this release, and its way up loses nothing."""
 
 import json
+import re
 import time
 
 import pytest
 from old_fleets import (
     old_tool,
     pin_with_client,
+    put_on_old_disks,
     start_as,
     start_as_new,
     start_unfinished,
@@ -114,6 +116,21 @@ def test_the_masters_rise_once_the_last_old_owner_has_stopped(start_cluster: Sta
     assert contents(fleet.owners[1], PINS) == PINS
 
 
+def without_disk(owner: Node) -> list[str]:
+    place = owner.argv.index("--disk")
+    return owner.argv[:place] + owner.argv[place + 4 :]  # And without --disk-size.
+
+
+def await_all_on_hand(fleet: Cluster, values: dict[str, bytes]) -> None:
+    def is_ready() -> bool:
+        if any(owner["awaits_order"] for owner in fleet.status()["owners"]):
+            fleet.tool("reclaim-disks")
+        return fleet.owners[0].is_ready()
+
+    wait_until(is_ready, "the owner has its copies back")
+    assert contents(fleet.owners[0], values) == values
+
+
 @EITHER_RELEASE
 def test_the_way_up_gives_no_last_copy_away(start_cluster: Start, release: str) -> None:
     """Bugs 1412 and 1413: not by a removal, nor for an owner that comes without its disk."""
@@ -123,10 +140,34 @@ def test_the_way_up_gives_no_last_copy_away(start_cluster: Start, release: str) 
     cut_power(fleet, fleet.masters)
     start_as_new(fleet.masters)
     use_programs(owner, BIN)
-    place = owner.argv.index("--disk")
-    owner.restart(owner.argv[:place] + owner.argv[place + 4 :])
+    owner.restart(without_disk(owner))
     wait_until(lambda: "has the last copies of" in owner.log(), "it is held back")
     assert "has the last copies of" in complaint("poolkv", "remove", "o0", "--dir", fleet.dir)
     owner.crash()
     owner.restart()
     assert contents(owner, PINS) == PINS
+
+
+@pytest.mark.parametrize("slip", ["no disk", "no disk later"])
+def test_nor_those_on_a_disk_of_0_2(start_cluster: Start, slip: str) -> None:
+    """Bug 1530. That release told the root nothing of its disks."""
+    flags, old = ("--shards", 2, "--disk", "64MiB"), RELEASES["0.2"] / "bin"
+    fleet = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16, flags=flags, programs=old)
+    (owner,) = fleet.owners
+    beyond_the_pool = {f"key {number}": payload(number, 256 * KIB) for number in range(96)}
+    put_on_old_disks("0.2", fleet, beyond_the_pool)
+    stop_with_pools_kept(fleet)
+    start_as_new(fleet.masters)
+    use_programs(owner, BIN)
+    if slip == "no disk later":
+        owner.restart()
+        await_all_on_hand(fleet, beyond_the_pool)
+        owner.stop_for_restart()
+
+    for _ in range(2):
+        owner.restart([*owner.argv, slip] if slip == "--fresh" else without_disk(owner))
+        wait_until(lambda: re.search("last copies of|are missing", owner.log()), "it says why")
+        owner.crash()
+        owner.forget_log()
+    owner.restart()
+    await_all_on_hand(fleet, beyond_the_pool)
