@@ -20,7 +20,7 @@ pins.
 
 ## Details
 
-- **What is last.** Another holder counts only if it is live and its disk reads. A silent one may be dead. A draining one
+- **What is last.** Another holder counts only if it is live, and has a sound disk or none. A silent one may be dead. A draining one
   may be about to go on this owner's word. A former holder's copy counts as last unless a live holder has a disk, and is
   not the one whose sync is awaited.
 - **Two at once.** Requests take turns, a count begins again after any fence, and a shard counts only under a roster that
@@ -37,13 +37,35 @@ pins.
 - **A trap on the way.** A refused run had already marked its new, empty pool as the fleet's. The next run then preferred
   that pool to the disk, and would have been refused in turn. A pool is now marked only at the registration.
 
+## Evidence that still holds at the commit
+
+In release 0.4 the count could be ten seconds old, and took the roster's word that a holder lived. Two removals counted
+on holders that [were dead](bugs/945-remove-ends-last-copies.md) or [had stopped](bugs/1410-a-removal-and-a-stop.md).
+
+| | Why not |
+|---|---|
+| Each shard counts only holders that have renewed since the question. | An early shard's answer still ages while a late shard counts, and a leader of 0.4 would not do it. |
+| The committed removal carries the set of owners that it counts on. | That is a new field in the log. |
+| **The root counts again when an owner ceases to be live, and after the count waits until each has echoed a new stamp.** | Chosen. It needs only heartbeats as they are. A removal takes up to 0.4 s longer. |
+
+- **A stop takes no holder's word until the root has committed it.** The log then orders the stop and the removal.
+- **A refusal takes a second walk,** 0.6 s after the question. At first there was one, and a test removed an owner just after
+  the other holder's disk had opened. The shard still had the renewal that called that disk unwritable.
+- **A successor waits while its predecessor answers** ([bug 1409](bugs/1409-a-used-name.md)). To wait for its silence would
+  have cost every crash 1.5 s. A closed link is enough, since a process that ends closes its links.
+- **Force spares an owner that runs and has copies** ([bug 1408](bugs/1408-advice-after-a-power-cut.md)). A silent owner's
+  report is old, so it refuses nothing, and to stop the owner is always a way on.
+- **`--fresh` asks before it drops a kept pool** ([N1](bugs/N1-fresh-drops-a-kept-pool.md)). The host may lack the memory for
+  two, and no message asks without registering. So the run registers with a pool of 1 MiB, and then starts again.
+
 ## What is not guarded
 
-`--fresh` still drops a *kept pool* at once, because the host lacks the memory for two pools while it asks. So it ends
-last copies that are only in memory.
+A holder can die just after it has shown that it runs. That is the loss of R owners.
 
-A holder that has died counts as live for 1.5 s, also after the masters have restarted. Its disk is still awaited, and is
-guarded in turn.
+`--fresh` under another `name` drops the former name's kept pool. Without the flag that start is refused, with those words.
+
+A silent owner's pool counts as gone if its successor has another boot id, and the same machine name or address. So does
+that of a silent owner without a keeper on the same kernel.
 
 The root knows that an owner has a disk by its mark, or by its shutdown. So a new disk is not guarded until the root has
 committed its first mark, which takes a second or two. An old test of `--fresh` went on passing for that reason.

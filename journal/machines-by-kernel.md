@@ -13,7 +13,7 @@
 
 ## The choice
 
-No one source will do, so an owner gives two. The root groups by `boot_id`, and names the group after its oldest owner's host. An heir keeps its predecessor's name, since it has that machine's pool or disk. The root writes the result into `identity.machine`, so writers, shards and the status need no second notion.
+No one source will do, so an owner gives two. The root groups by `boot_id`, and names the group after its oldest owner's host. An heir at first kept its predecessor's name, [which was wrong](bugs/1460-one-machine-for-good.md). The root writes the result into `identity.machine`, so writers, shards and the status need no second notion.
 
 An owner with `--machine` keeps that name, and those without it on its kernel join it. Tests and `poolkv up` name their owners apart, and so are as they were.
 
@@ -21,6 +21,6 @@ The kernel's id is of format 13. After `upgrade finish`, running owners tell it 
 
 ## What it does not know
 
-- A runtime that gives each container a `boot_id` of its own still needs `--machine`. So do virtual machines on one host.
+- A runtime that gives each container a `boot_id` of its own still needs `--machine`, and [is asked for it](bugs/1411-a-containers-own-boot-id.md). So do virtual machines on one host, which nothing can ask.
 - If the owner that gave a machine its name moves to another host and keeps its host name, both hosts count as one until the others are stopped and started. That errs on the safe side.
 - Masters are placed by the operator, and have no `--machine`. The chart keeps them on different nodes.

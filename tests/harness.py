@@ -176,6 +176,7 @@ class Node:
         self._child: subprocess.Popen[bytes] | None = None
         self._killed = False
         self._may_keep_pool = False
+        self.keeper: Node | None = None
 
     @property
     def data_dir(self) -> Path:
@@ -269,6 +270,9 @@ class Node:
         argv = argv or self.argv
         if not self._may_keep_pool and str(BIN / "poolkv-owner") in map(str, argv):
             argv = [*argv, "--fresh"]
+            self.kill()
+            if self.keeper and self.keeper.is_running():
+                self.keeper.restart()
         self.kill()
         with self._log.open("ab") as log:
             self._child = subprocess.Popen(argv, stdout=log, stderr=log)
@@ -383,6 +387,8 @@ class Cluster:
         self.masters = [Node(entry, self.dir) for entry in nodes["masters"]]
         self.owners = [Node(entry, self.dir) for entry in nodes["owners"]]
         self.keepers = [Node(entry, self.dir) for entry in nodes.get("keepers", [])]
+        for owner, keeper in zip(self.owners, self.keepers, strict=False):
+            owner.keeper = keeper
 
     def connect(self, owner: int, namespace: str = "") -> poolkv.Client:
         self._clients.append(self.owners[owner].connect(namespace))

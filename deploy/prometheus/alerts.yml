@@ -185,6 +185,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has given errors or wrong bytes."
 
+      - alert: PoolkvOwnerStateDirFails
+        expr: increase(poolkv_owner_unrecorded_writes_total[15m]) > 0
+        for: 0m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Writes on {{ $labels.instance }} end as unknown, since its state_dir does not sync."
+
       - alert: PoolkvCredentialsExpiring
         expr: >-
           count by (fleet) ((poolkv_credentials_due_timestamp_seconds < time()) * on (job, instance) group_left (fleet) poolkv_fleet_info)

@@ -248,6 +248,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: c}
             exp_annotations: {summary: The disk of c has given errors or wrong bytes.}
+  - name: The volume of one state_dir fills up
+    interval: 1m
+    input_series:
+      - {series: 'poolkv_owner_unrecorded_writes_total{instance="a"}', values: 0x5 1+1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PoolkvOwnerStateDirFails}
+      - eval_time: 8m
+        alertname: PoolkvOwnerStateDirFails
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "Writes on a end as unknown, since its state_dir does not sync."}
   - name: One certificate is due after an hour, and its renewal then goes wrong
     interval: 1m
     input_series:

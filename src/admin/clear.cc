@@ -12,7 +12,13 @@ Result<> clear_namespace(const Access& access, protocol::Action action, const st
   const Time deadline = Clock::now() + patience;
   const Result<LogIndex> version = commit_order(access, {action, name}, patience);
   if (!version) {
-    return version.error();
+    const Error& error = version.error();
+    return Error{
+        error.code,
+        error.message +
+            (error.code == ErrorCode::kOutcomeUnknown
+                 ? ". They confirm a clear only once some owner has synced it to its state_dir"
+                 : "")};
   }
   const auto holds = [&] {
     const Result<FleetStatus> status = fetch_status(access);

@@ -202,23 +202,32 @@ void check_members(const FleetStatus& status, Problems& found) {
     } else if (takes_copies(owner.member)) {
       machines.insert(owner.member.identity.machine);
     }
-    if (is_present(owner) && !owner.member.pool->awaited.empty()) {
-      auto& names = *owner.report.awaits_order ? in_doubt : reclaiming;
-      (owner.report.disk->lacks_kept_disk() ? unread : names).push_back(owner.member.identity.name);
+    if (!is_present(owner) || !is_reclaiming(owner.member)) {
+      continue;
+    }
+    const std::string& name = owner.member.identity.name;
+    if (*owner.report.awaits_order) {
+      in_doubt.push_back(name);
+    }
+    if (owner.report.disk->lacks_kept_disk()) {
+      unread.push_back(name);
+    } else if (!*owner.report.awaits_order) {
+      reclaiming.push_back(name);
     }
   }
   name_some("silent owners", silent, found);
   name_some("owners that are awaited back from a restart", restarting, found);
   name_some("owners that are awaited while they reclaim their pools", reclaiming, found);
   name_some(
-      "owners whose disks were not closed, and wait for `poolkv reclaim-disks` (run it unless "
+      "owners whose disks were not closed, and wait for `poolkv reclaim-disks` (start every owner, "
+      "and run it unless "
       "masters were restored from backups)",
       in_doubt, found);
   name_some(
       "owners whose copies are awaited, but that cannot read the disks of their last runs (mount "
       "or mend each drive as its log says and restart its owner. If one is gone for good, `poolkv "
-      "drain` that owner first, which saves what its other drives have. Only then, and one owner "
-      "at a time, give the rest up with `poolkv remove --force`)",
+      "drain` that owner first, which saves what its other drives have. Only then "
+      "give the rest up with `poolkv remove --force`)",
       unread, found);
   name_some("owners of another fleet", status.foreign_owners, found);
   name_some("owners that have not managed to join", status.joining_owners, found);
@@ -251,6 +260,10 @@ void check_reports(const FleetStatus& status, Duration proof_within, Problems& f
   }
   name_some("owners that have yet to report to the root's leader", unheard, found);
   name_some("owners that lack serving leases", unleased, found);
+  name_some(
+      "owners whose state_dir has not synced, so that deletes, pins and plain puts end as unknown "
+      "(their logs say why)",
+      status.bad_state_dirs, found);
   name_some("owners whose pools are full of pinned values", pinned, found);
 }
 

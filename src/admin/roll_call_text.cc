@@ -10,8 +10,6 @@
 namespace poolkv::admin {
 namespace {
 
-constexpr size_t kMostNamed = 12;
-
 // The names come from other processes.
 std::string shell_word(const std::vector<std::string>& names) {
   const std::string list = fmt::to_string(fmt::join(names, ","));
@@ -24,14 +22,6 @@ std::string shell_word(const std::vector<std::string>& names) {
 }
 
 }  // namespace
-
-std::string some_of(std::vector<std::string> names) {
-  if (names.size() > kMostNamed + 1) {
-    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
-    names.resize(kMostNamed + 1);
-  }
-  return fmt::to_string(fmt::join(names, ", "));
-}
 
 std::string sentence_for(const protocol::RollCall& call) {
   const auto& [masters, owners, objectors] = call.awaited;

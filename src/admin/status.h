@@ -56,6 +56,7 @@ struct FleetStatus {
   Refusals refusals;
   std::set<std::string> foreign_owners;
   std::set<std::string> joining_owners;  // Linked to a master, but of no fleet yet.
+  std::set<std::string> bad_state_dirs;  // Those owners' reports list only their drives.
   bool root_has_leader = false;          // Without one, the owners' reports are empty.
   uint32_t lagging_shards = 0;           // Have yet to hear of the latest change of members.
   uint32_t leaderless_shards = 0;

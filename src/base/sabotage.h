@@ -172,6 +172,7 @@ enum class Safeguard {
   kShedUnwritten,       // But no repair waits for the sake of a value that is on no disk.
   kCountMachines,       // Two copies on one machine count as one,
   kGroupByKernel,       // and owners that share a kernel are on one machine.
+  kNameMachinesAnew,    // An heir does not keep the name of its predecessor's.
   kCountOnlyReachable,  // Copies that hardly any owner can reach are missing,
   kSpareHalves,         // but not those that half of them can.
   // Peers with bad links.
@@ -206,9 +207,17 @@ enum class Safeguard {
   kClaimTwinsAtShutdown,  // A disk that is in doubt holds up no shutdown.
   kWriteUndecided,        // A stop writes undecided copies too.
   // Last copies. Short of force, the root gives up none
-  kGuardRemovals,      // for an order,
-  kGuardLeftDisks,     // or for a successor that leaves a disk behind,
-  kGuardFormerCopies,  // even if it is a former holder's.
+  kGuardRemovals,         // for an order,
+  kGuardLeftDisks,        // or for a successor that leaves a disk behind,
+  kGuardUsedNames,        // or that would fence a run which still answers,
+  kGuardFormerCopies,     // even if it is a former holder's.
+  kCountAgain,            // A count begins again when an owner ceases to be live,
+  kProveHoldersAlive,     // and passes only once every holder has shown that it still runs.
+  kDoubtUnwritableDisks,  // It counts on no disk that takes no writes.
+  kStopOnlyOnceKnown,     // No owner goes on another's word while the root may count on it.
+  kSaveBeforeForce,       // Even force spares a running owner that could save copies.
+  kWitnessClears,         // The tool's clear is acknowledged only once a witness record has it.
+  kHearEveryWitness,  // No disk is reclaimed by order while an owner has yet to check the masters.
   // The room of pins.
   kAwaitEveryDebt,  // An heir counts on no shard that has yet to say what it owes.
   kAgreeToPins,     // Each holder agrees to a pin before it is committed.

@@ -25,7 +25,7 @@ Result<> recover_here(const std::string& data_dir, const protocol::RecoveryOrder
   return {};
 }
 
-Result<> order_to_reclaim(const admin::Access& access, Duration patience) {
+Result<> order_to_reclaim(const admin::Access& access, bool is_forced, Duration patience) {
   const Result<admin::FleetStatus> status = fetch_fresh_status(access, patience);
   if (!status) {
     return status.error();
@@ -37,7 +37,8 @@ Result<> order_to_reclaim(const admin::Access& access, Duration patience) {
     fmt::print("No owner waits for this order.\n");
     return {};
   }
-  Result<> given = admin::give_order(access, {protocol::Action::kReclaimDisks}, patience);
+  Result<> given = admin::give_order(
+      access, {.action = protocol::Action::kReclaimDisks, .is_forced = is_forced}, patience);
   if (given) {
     fmt::print("{} owners reclaim their disks. One that starts later needs the order again.\n",
                heirs);
@@ -76,8 +77,11 @@ int recover(Flags& flags, const Arguments& arguments) {
 int reclaim_disks(Flags& flags, const Arguments& arguments) {
   Duration patience = 10s;
   flags.add("--timeout", patience, "how long to wait for the masters");
+  bool is_forced = false;
+  flags.add("--force", is_forced,
+            "even without some owners, which alone might know that the masters are on backups");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    return order_to_reclaim(access, patience);
+    return order_to_reclaim(access, is_forced, patience);
   });
 }
 

@@ -59,7 +59,7 @@ struct Order {
   // its repetition, so none takes effect once a later one for its name has been decided.
   HintSince<Format::k12, LogIndex> given_at;
   HintSince<Format::k12, Time> status_told_at;   // Of the receiver's latest: see kFinishHoldsFor.
-  HintSince<Format::k13, bool> is_forced;        // A removal may end last copies.
+  HintSince<Format::k13, bool> is_forced;        // Despite last copies, or absent witnesses.
   HintSince<Format::k13, FleetId> former_fleet;  // Whose disks are to be erased.
 };
 

@@ -1,6 +1,7 @@
 // What an owner reports of its disk.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -30,12 +31,18 @@ constexpr std::string_view name_of(DiskState state) {
   return number < kDiskStates.size() ? kDiskStates[number] : "unknown";
 }
 
+// A heartbeat lists the owner's `state_dir` as a drive of this name while that is out of order. It
+// is stalled until the witness record has been read, and failing while that does not sync.
+inline constexpr const char* kStateDir = "state_dir";
+
 struct DriveReport {
   std::string folder;
   DiskState state = DiskState::kNone;
   uint64_t size_bytes = 0;
   uint64_t saved_bytes = 0;
   uint64_t errors = 0;
+
+  bool is_state_dir() const { return size_bytes == 0 && folder == kStateDir; }
 };
 
 // Of all its drives together.
@@ -58,6 +65,10 @@ struct DiskReport {
   HintSince<Format::k13, std::vector<DriveReport>> drives;  // Only if there are several.
 
   bool lacks_kept_disk() const { return state == DiskState::kUnusable || *is_stand_in; }
+  DiskState state_dir() const {
+    const auto entry = std::ranges::find_if(*drives, &DriveReport::is_state_dir);
+    return entry != drives->end() ? entry->state : DiskState::kWorking;
+  }
 };
 
 }  // namespace poolkv::protocol

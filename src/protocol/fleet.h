@@ -201,6 +201,7 @@ inline std::vector<std::string> dead_cards(const OwnerIdentity& identity,
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
 // fleet only now and then, unless there is news.
 struct Heartbeat {
+  // While the `state_dir` works, this passes a namespace's clear only once that has synced it.
   LogIndex known_version{};
   OwnerReport report;  // Its incarnation is zero until the owner has registered.
   ReuseCounts reuse;

@@ -14,6 +14,12 @@ namespace {
 // In format 10, since the program that is started may be of another release.
 constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
 constexpr const char* kOutlived = "POOLKV_OUTLIVED_FLEET";
+constexpr const char* kStillFresh = "POOLKV_STILL_FRESH";
+
+Error start_again(const std::filesystem::path& program, char** argv) {
+  execv(program.c_str(), argv);
+  return errno_error("cannot start " + program.string() + " again");
+}
 
 }  // namespace
 
@@ -28,8 +34,16 @@ Error start_afresh(const std::filesystem::path& program, char** argv,
   if (joined) {
     setenv(kOutlived, std::to_string(raw(*joined)).c_str(), 1);
   }
-  execv(program.c_str(), argv);
-  return errno_error("cannot start " + program.string() + " again");
+  return start_again(program, argv);
+}
+
+Error start_again_fresh(const std::filesystem::path& program, char** argv) {
+  setenv(kStillFresh, "1", 1);
+  return start_again(program, argv);
+}
+
+bool take_inherited_order_to_be_fresh() {
+  return std::getenv(kStillFresh) != nullptr && unsetenv(kStillFresh) == 0;
 }
 
 std::optional<protocol::FleetId> outlived_fleet() {

@@ -19,7 +19,15 @@ bool is_same_socket(const KeeperPlace& one, const KeeperPlace& other) {
 }
 
 bool is_other_boot(uint64_t kernel, const Successor& successor) {
-  return kernel != 0 && successor.kernel != 0 && kernel != successor.kernel;
+  return kernel != 0 && *successor.identity.kernel != 0 && kernel != *successor.identity.kernel;
+}
+
+// Its boot id and its folders then tell this run nothing about the predecessor's pool.
+bool may_be_other_host(const protocol::OwnerIdentity& former, const Successor& successor) {
+  const protocol::OwnerIdentity& own = successor.identity;
+  const bool is_same_kernel = *own.kernel != 0 && *own.kernel == *former.kernel;
+  return !is_same_kernel && own.machine != former.machine && own.address != former.address &&
+         successor.old_pool == PoolId{};
 }
 
 bool may_be_kept_at(const KeeperPlace& former, const Successor& successor) {
@@ -71,8 +79,13 @@ bool may_be_kept_elsewhere(const protocol::Member& predecessor, const Successor&
       pool.is_shutting_down && successor.closed_disk_as == predecessor.incarnation;
   std::error_code counts_as_absent;
   if (*pool.is_all_on_disk || has_shut_down ||
-      is_other_boot(*predecessor.identity.kernel, successor) ||
       fs::exists(word_of_loss(successor, predecessor.incarnation), counts_as_absent)) {
+    return false;
+  }
+  if (may_be_other_host(predecessor.identity, successor)) {
+    return true;
+  }
+  if (is_other_boot(*predecessor.identity.kernel, successor)) {
     return false;
   }
   return pool.keeper->is_known ? may_be_kept_at(*pool.keeper, successor)

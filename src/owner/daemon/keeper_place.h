@@ -10,7 +10,7 @@ protocol::KeeperPlace place_of_keeper(const std::string& socket);
 
 // What a run that has yet to register knows of itself.
 struct Successor {
-  uint64_t kernel = 0;
+  protocol::OwnerIdentity identity;
   std::string socket;
   std::string keeper;            // The socket at which it has asked for a pool.
   protocol::PoolId old_pool{};   // If that keeper gave it one with which some run had joined.

@@ -35,6 +35,8 @@ struct WorkerNote {
 // No hash of --masters is so large. It stands for those that an earlier release has not noted.
 constexpr uint64_t kUnknownMasters = UINT64_MAX;
 
+constexpr uint64_t kPoolToRegisterWith = kMiB;
+
 constexpr ParcelId kPoolParcel{1};
 constexpr uint64_t kFirstSegmentParcel = uint64_t{1} << 32;
 constexpr uint64_t kFirstWorkerParcel = uint64_t{2} << 32;
@@ -96,10 +98,10 @@ std::optional<PoolNote> pool_note_in(const keeper::Deposit& deposit) {
 KeptPool::KeptPool(keeper::Deposit deposit, const Options& options)
     : deposit_(std::move(deposit)),
       name_(options.daemon.name),
-      masters_(crc32c(encode(options.daemon.masters))),
-      is_fresh_(options.fresh) {}
+      masters_(crc32c(encode(options.daemon.masters))) {}
 
-Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_t kernel) {
+Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options,
+                                                 const protocol::OwnerIdentity& identity) {
   if (Result<> checked = pool::check_pool_size(options.pool_bytes); !checked) {
     return checked.error();
   }
@@ -115,13 +117,17 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options, uint64_
     }
   }
   const Result<> trusted = options.fresh ? untrusted("--fresh is given") : kept->check_for_damage();
-  if (is_offered && !trusted) {
+  kept->is_only_to_register_ = is_offered && options.fresh;
+  if (kept->is_only_to_register_) {
+    spdlog::info("the kept pool stays until the masters have admitted this fresh run");
+  } else if (is_offered && !trusted) {
     spdlog::warn("dropping the kept pool, since {}", trusted.error().message);
   }
-  if (Result<> made = trusted ? kept->take_over(options) : kept->create(options); !made) {
+  if (Result<> made = trusted ? kept->take_over(options) : kept->replace(options); !made) {
     return made.error();
   }
-  kept->successor_ = {.kernel = kernel, .socket = options.socket, .keeper = kept->deposit_.path()};
+  kept->successor_ = {
+      .identity = identity, .socket = options.socket, .keeper = kept->deposit_.path()};
   if (kept->table_.fleet() != protocol::FleetId{}) {
     kept->successor_.old_pool = protocol::PoolId{kept->table_.id()};
     kept->successor_.joined_as = kept->last_words().joined_as;
@@ -249,23 +255,31 @@ Result<> KeptPool::take_over_workers() {
   return {};
 }
 
-Result<> KeptPool::create(const Options& options) {
+Result<> KeptPool::replace(const Options& options) {
+  if (is_only_to_register_) {
+    return create(kPoolToRegisterWith, pool::HugePages::kNever);
+  }
   give_up();  // First, since there may not be memory for both.
   segments_ = {};
   file_.reset();
-  Result<TableFile> file = TableFile::create(options.pool_bytes);
-  auto pool = file ? pool::Pool::create(options.pool_bytes, huge_pages_in(options)) : file.error();
+  const Result<> made = create(options.pool_bytes, huge_pages_in(options));
+  if (Result<> put = made ? deposit_pool() : made; !put) {
+    return put;
+  }
+  deposit_.start(last_words().receipt);
+  return {};
+}
+
+Result<> KeptPool::create(uint64_t bytes, pool::HugePages huge_pages) {
+  Result<TableFile> file = TableFile::create(bytes);
+  auto pool = file ? pool::Pool::create(bytes, huge_pages) : file.error();
   if (!pool) {
     return pool.error();
   }
   file_ = *std::move(file);
   pool_ = *std::move(pool);
   former_workers_.emplace(*pool_);
-  table_ = CopyTable::create(file_->table(), options.pool_bytes, entropy() | 1);
-  if (Result<> put = deposit_pool(); !put) {
-    return put;
-  }
-  deposit_.start(last_words().receipt);
+  table_ = CopyTable::create(file_->table(), bytes, entropy() | 1);
   return {};
 }
 
@@ -307,6 +321,9 @@ void KeptPool::remove_worker(WorkerId id) {
 }
 
 std::vector<WorkerId> KeptPool::tend() {
+  if (is_only_to_register_) {
+    return {};
+  }
   deposit_.tend();
   if (std::exchange(had_keeper_, deposit_.has_keeper()) != deposit_.has_keeper()) {
     had_keeper_ ? spdlog::info("handed the pool to the keeper at {}", deposit_.path())
@@ -328,7 +345,7 @@ bool KeptPool::is_kept() const {
 }
 
 bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor) const {
-  return !is_fresh_ && may_be_kept_elsewhere(predecessor, successor_);
+  return is_only_to_register_ || may_be_kept_elsewhere(predecessor, successor_);
 }
 
 void KeptPool::note_disk(const DiskLabel& label) {
@@ -340,10 +357,16 @@ void KeptPool::note_disk(const DiskLabel& label) {
 void KeptPool::note_joined(Incarnation incarnation) {
   last_words().joined_through = masters_;
   last_words().joined_as = incarnation;
+  if (is_only_to_register_) {
+    spdlog::warn("dropping the kept pool, since --fresh is given");
+    deposit_.clear();
+  }
 }
 
 void KeptPool::give_up() {
-  deposit_.clear();
+  if (!is_only_to_register_) {
+    deposit_.clear();
+  }
 }
 
 bool KeptPool::has_other_masters() const {

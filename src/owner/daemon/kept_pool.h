@@ -13,12 +13,18 @@ namespace poolkv::owner {
 // there is a keeper. For the loop's thread, but for `pool`.
 //
 // A kept pool may have last copies, and all owners may get a new setting at once. So only damage
-// and --fresh drop one, and no other setting does. A pool that cannot have the size of --pool keeps
-// its own, and with any other setting that does not suit it the owner ends, and leaves it as it is.
+// drops one unasked, and --fresh does once the root has admitted the run. A pool that cannot have
+// the size of --pool keeps its own, and with any other setting that does not suit it the owner
+// ends, and leaves it as it is.
 class KeptPool {
  public:
   // The one that the keeper holds, or else a new one. An error leaves the keeper's where it is.
-  static Result<std::unique_ptr<KeptPool>> open(const Options& options, uint64_t kernel);
+  static Result<std::unique_ptr<KeptPool>> open(const Options& options,
+                                                const protocol::OwnerIdentity& identity);
+
+  // A host may lack the memory for two pools. So a run with --fresh that finds one with the keeper
+  // leaves it there, and has only a tiny one to register with. It then starts again.
+  bool is_only_to_register() const { return is_only_to_register_; }
 
   pool::Pool& pool() const { return *pool_; }
   TableFile::LastWords& last_words() const { return file_->last_words(); }
@@ -60,13 +66,14 @@ class KeptPool {
   uint64_t choose_size(uint64_t wanted) const;
   Result<> take_over(const Options& options);
   Result<> take_over_workers();
-  Result<> create(const Options& options);
+  Result<> replace(const Options& options);
+  Result<> create(uint64_t bytes, pool::HugePages huge_pages);
   Result<> deposit_pool();
 
   keeper::Deposit deposit_;
   const std::string name_;
   const uint64_t masters_;  // A hash of --masters.
-  const bool is_fresh_;
+  bool is_only_to_register_ = false;
   std::optional<TableFile> file_;
   CopyTable table_;  // Until the core has it.
   pool::KeptSegments segments_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <grp.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <climits>
@@ -22,10 +24,14 @@ std::string host_name() {
   return name.data();
 }
 
-// Zero if it cannot be read. No namespace hides it.
+// Zero if it is not known. No namespace hides it, but some runtimes mount a file of their own over
+// it, which tells nothing of the kernel.
 uint64_t id_of_kernel() {
   std::string id;
-  std::ifstream(kBootIdFile) >> id;
+  if (struct statfs system{};
+      statfs(kBootIdFile, &system) == 0 && system.f_type == PROC_SUPER_MAGIC) {
+    std::ifstream(kBootIdFile) >> id;
+  }
   return id.empty() ? 0 : digest_of(id, {}).low;
 }
 
@@ -103,7 +109,7 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   if (kernel == 0 && !options.is_machine_named) {
     return Error{ErrorCode::kInvalidArgument,
                  std::string("cannot tell which owners share this machine, since ") + kBootIdFile +
-                     " cannot be read; give --machine"};
+                     " cannot be read, or is not the kernel's own; give --machine"};
   }
   std::string address = options.advertise;
   if (address.empty()) {

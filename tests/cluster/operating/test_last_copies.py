@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster, Node, metric, payload, put_eventually, run, wait_until
+from harness import PATIENCE, Cluster, Node, metric, payload, put_eventually, run, wait_until
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
 PINS = {f"pin {number}": payload(number, 20_000) for number in range(30)}
@@ -117,3 +117,56 @@ def test_such_a_successor_joins_by_itself_once_it_may(start_cluster: Start, way_
     boot([other])
     fleet.tool("wait")
     assert contents(owner, PINS) == PINS
+
+
+def start_with_pins_in_memory(start_cluster: Start) -> Cluster:
+    fleet = start_cluster(masters=1, owners=2, pool_mib=32, flags=("--shards", 2))
+    with fleet.connect(0) as store:
+        for key, value in PINS.items():
+            put_eventually(store, key, value, pin=True)
+    wait_until(lambda: all(metric(owner, "pool_kept") for owner in fleet.owners), "they are kept")
+    return fleet
+
+
+def test_no_removal_counts_on_a_holder_that_has_just_died(start_cluster: Start) -> None:
+    fleet = start_with_pins_in_memory(start_cluster)
+    fleet.owners[1].kill()
+    assert "last copies" in remove(fleet, fleet.owners[0])
+
+
+def test_fresh_drops_a_kept_pool_only_once_it_has_no_last_copies(start_cluster: Start) -> None:
+    fleet = start_with_pins_in_memory(start_cluster)
+    for owner in fleet.owners:
+        owner.stop_for_restart()
+    for owner in fleet.owners:
+        owner.restart([*owner.argv, "--fresh"])
+    wait_until(lambda: all("last copies" in owner.log() for owner in fleet.owners), "they wait")
+
+    mended, fresh = fleet.owners
+    mended.terminate()
+    mended.exit_status()
+    mended.restart()
+    fleet.tool("wait")
+    assert "dropping the kept pool" in fresh.log()
+    assert fleet.status()["owners"][1]["pool_bytes"] == fleet.pool_bytes
+    assert contents(fresh, PINS) == PINS
+
+
+def test_a_drain_ends_once_another_disk_has_the_pins(start_cluster: Start) -> None:
+    """Bug 1457. The leaver's places go to an owner without a disk."""
+    fleet = start_with_disks(start_cluster, "64MiB", owners=3)
+    leaver, stayer, third = fleet.owners
+    fleet.tool("drain", third.name)
+    shut_down([third])
+    with leaver.connect() as store:
+        for key, value in PINS.items():
+            put_eventually(store, key, value, pin=True)
+    third.restart(without_disk(third.argv))
+    fleet.tool("wait")
+
+    fleet.tool("drain", leaver.name, "--timeout", f"{PATIENCE}s")
+    leaver.kill()
+    assert not remove(fleet, leaver)
+    cut_power(fleet, [stayer, third])
+    boot([stayer, third])
+    assert contents(stayer, PINS) == PINS

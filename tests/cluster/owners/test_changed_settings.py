@@ -7,11 +7,11 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from socket import create_connection
-from uuid import uuid4
 
 import pytest
 from old_fleets import pin_with_client, say_that_its_pool_is_gone, start_as_new
 
+from containers import new_boot_id, on_host
 from harness import (
     BIN,
     KIB,
@@ -335,8 +335,7 @@ def test_an_owner_joins_unattended_after_a_reboot(
     """The socket's folder is new too, but the boot has another id."""
     owner = upgrading.owners[0]
     upgrading.keepers[0].kill()
-    (boot := tmp_path / "boot").write_text(f"{uuid4()}\n")
-    argv = on_new_volume(owner, tmp_path, f"mount --bind {boot} /proc/sys/kernel/random/boot_id;")
+    argv = [*on_host("same", new_boot_id()), *on_new_volume(owner, tmp_path)]
     check_first_joins(upgrading, [*container, *argv])
 
 

@@ -187,23 +187,21 @@ def damage_table(cluster: Cluster, place: int) -> None:
 
 
 @pytest.mark.parametrize(
-    ("flags", "damage_at", "reason"),
+    ("damage_at", "reason"),
     [
-        (["--fresh"], None, "--fresh is given"),
-        ([], 0, "this keeper has missed"),
-        ([], 8, "its memory has failed"),
-        ([], 4096, "has another layout"),
-        ([], 4096 + 128, "damaged in its header"),
-        ([], 4096 + 82160 + 96, "damaged in row 1"),
+        (0, "this keeper has missed"),
+        (8, "its memory has failed"),
+        (4096, "has another layout"),
+        (4096 + 128, "damaged in its header"),
+        (4096 + 82160 + 96, "damaged in row 1"),
     ],
 )
-def test_a_pool_that_cannot_be_trusted_is_dropped(start, flags, damage_at, reason):
+def test_a_pool_that_cannot_be_trusted_is_dropped(start, damage_at, reason):
     cluster = start(pin=False)
     (owner,) = cluster.owners
     owner.crash()
-    if damage_at is not None:
-        damage_table(cluster, damage_at)
-    come_back(owner, owner.argv + flags)
+    damage_table(cluster, damage_at)
+    come_back(owner)
     assert "dropping the kept pool" in owner.log()
     assert reason in owner.log()
     assert contents(owner) == dict.fromkeys(VALUES)
@@ -220,7 +218,9 @@ def test_another_fleets_pool_is_not_used_and_is_dropped_only_if_asked(start):
     assert contents(stranger) == VALUES
 
     stranger.crash()
+    ours.tool("remove", "--force", owner.name)
     come_back(owner, [*astray, "--fresh"])
+    assert "dropping the kept pool, since --fresh is given" in owner.log()
     assert contents(owner) == dict.fromkeys(VALUES)
 
 

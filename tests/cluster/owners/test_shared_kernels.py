@@ -1,17 +1,14 @@
 """Owners in containers, each with a host name of its own, and without --machine."""
 
-import uuid
-from pathlib import Path
-
 import pytest
 from old_fleets import start_unfinished, upgrade_by_a_stop
 
+from containers import new_boot_id, on_host
 from harness import KIB, Cluster, Node, complaint, payload, put_eventually, run, wait_until
 from network import needs_root
-from reboots import Start, contents, cut_power, shut_down, start_with_disks
+from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
 PINS = {f"{number}": payload(number, 4 * KIB) for number in range(60)}
-ENTER = 'hostname "$1" && mount --bind "$2" /proc/sys/kernel/random/boot_id && shift 2 && exec "$@"'
 
 
 @pytest.fixture(autouse=True)
@@ -20,24 +17,17 @@ def namespaces() -> None:
         needs_root("to give owners host names of their own")
 
 
-def boot_another_kernel(folder: Path) -> Path:
-    """Gives the file that stands for its id. Other owners have the real one."""
-    boot_id = folder / str(uuid.uuid4())
-    boot_id.write_text(f"{boot_id.name}\n")
-    return boot_id
-
-
-def put_in_container(owner: Node, boot_id: Path) -> None:
-    """From its next start on."""
-    argv = owner.argv[owner.argv.index(ENTER) + 4 :] if ENTER in owner.argv else list(owner.argv)
+def put_in_container(owner: Node, boot_id: str, is_from_runtime: bool = False) -> None:
+    """From its next start on. Other owners have the real boot id."""
+    container = on_host(f"host-of-{owner.name}", boot_id, is_from_runtime)
+    argv = owner.argv[len(container) :] if owner.argv[0] == container[0] else list(owner.argv)
     if "--machine" in argv:
         del argv[argv.index("--machine") : argv.index("--machine") + 2]
-    container = ["unshare", "--uts", "--mount", "sh", "-c", ENTER, "sh"]
-    owner.argv = [*container, f"host-of-{owner.name}", str(boot_id), *argv]
+    owner.argv = [*container, *argv]
 
 
 def restart_in_containers(fleet: Cluster, owners: list[Node]) -> None:
-    boot_id = boot_another_kernel(fleet.dir)
+    boot_id = new_boot_id()
     for owner in owners:
         owner.terminate()
         owner.exit_status()
@@ -74,7 +64,7 @@ def test_no_pin_goes_with_a_host_that_has_two_containers(start_cluster: Start) -
     assert contents(other, PINS) == PINS
 
 
-def test_the_machine_keeps_its_name_and_its_disks_through_a_boot(start_cluster: Start) -> None:
+def test_a_machine_stays_one_and_keeps_its_disks_through_a_boot(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "64MiB", owners=3)
     first, second, other = fleet.owners
     restart_in_containers(fleet, [first, second])
@@ -83,14 +73,35 @@ def test_the_machine_keeps_its_name_and_its_disks_through_a_boot(start_cluster: 
     assert before[first.name] == before[second.name] != before[other.name]
 
     shut_down(fleet.owners)
-    boot_id = boot_another_kernel(fleet.dir)
+    boot_id = new_boot_id()
     for owner in (second, first):  # The one that gave the name comes last.
         joins = owner.log().count("joined the fleet")
         put_in_container(owner, boot_id)
         owner.restart()
         wait_until(lambda: owner.log().count("joined the fleet") > joins, "it is back")  # noqa: B023
-        assert machines(fleet) == before
+    after = machines(fleet)
+    assert after[first.name] == after[second.name]
+    boot([other])
+    fleet.tool("wait")
+    assert not only_on([first, second])
     assert contents(first, PINS) == PINS
+
+
+def test_owners_part_once_one_has_moved_with_its_disk(start_cluster: Start) -> None:
+    """Bug 1460."""
+    fleet = start_with_disks(start_cluster, "64MiB")
+    put_pins(fleet.owners)
+    boot_id = new_boot_id()
+    for boot_ids in ([boot_id, boot_id], [new_boot_id(), new_boot_id()]):
+        shut_down(fleet.owners)
+        for owner, its_boot_id in zip(fleet.owners, boot_ids, strict=True):
+            joins = owner.log().count("joined the fleet") if its_boot_id != boot_id else 0
+            put_in_container(owner, its_boot_id)
+            owner.restart()
+            wait_until(lambda: owner.log().count("joined the fleet") > joins, "it is back")  # noqa: B023
+        assert len(set(machines(fleet).values())) == len(set(boot_ids))
+    fleet.tool("wait")
+    assert contents(fleet.owners[0], PINS) == PINS
 
 
 def test_copies_that_format_12_has_put_on_one_kernel_are_parted(start_cluster: Start) -> None:
@@ -110,5 +121,5 @@ def test_copies_that_format_12_has_put_on_one_kernel_are_parted(start_cluster: S
 def test_an_owner_that_cannot_tell_its_kernel_asks_for_a_name(start_cluster: Start) -> None:
     (owner,) = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32).owners
     owner.kill()
-    put_in_container(owner, Path("/dev/null"))
+    put_in_container(owner, new_boot_id(), is_from_runtime=True)
     assert "give --machine" in complaint("/usr/bin/unshare", *owner.argv[1:])

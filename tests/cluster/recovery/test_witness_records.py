@@ -233,8 +233,9 @@ def test_a_file_beside_the_socket_makes_one_start_fresh(start_cluster: Start) ->
         boot([owner])
         if left is None:
             wait_until(lambda: "has the last copies" in owner.log(), "it waits for the operator")
-            assert "dropping the kept pool" in owner.log()
+            assert "dropping the kept pool" not in owner.log()
             fleet.tool("remove", "--force", owner.name)
+            wait_until(lambda: "dropping the kept pool" in owner.log(), "it is admitted")
         assert contents(owner, [key]) == {key: left}
 
 

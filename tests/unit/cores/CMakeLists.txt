@@ -5,7 +5,7 @@ target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 poolkv_test(cores_test SOURCES fleet_selector_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
                                handover_test.cc shutdown_test.cc departures_test.cc borrowed_budgets_test.cc
   audits_test.cc chain_probes_test.cc crowded_master_test.cc clears_test.cc graceful_stop_test.cc direct_reads_test.cc backlogs_test.cc recent_keys_test.cc
-  last_copies_test.cc pin_room_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
+  last_copies_test.cc witnessed_orders_test.cc pin_room_test.cc fenced_sources_test.cc founding_test.cc hearsay_test.cc inheritance_test.cc reclaim_test.cc lanes_test.cc suspect_disks_test.cc
   mirror_feeds_test.cc reachability_test.cc mirror_reads_test.cc runs_test.cc
   cores_test.cc disk_copies_test.cc disk_restarts_test.cc disk_tier_test.cc durable_pins_test.cc page_allocator_test.cc
   row_trust_test.cc several_drives_test.cc unequal_drives_test.cc
@@ -122,6 +122,11 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests OwedPins.KeepOutNewOnesUntil* OwedPins.KeepTheirRoomFrom* PinLimit.Leaves*)
   list(APPEND safeguards guard-removals guard-left-disks guard-former-copies)
   list(APPEND tests LastCopies.AreRemoved* LastCopies.KeepOut* LastDurableCopies.*)
+  list(APPEND safeguards guard-used-names count-again prove-holders-alive doubt-unwritable-disks
+                         save-before-force stop-only-once-known hear-every-witness witness-clears)
+  list(APPEND tests LastCopies.KeepOutAnother* LastCopies.*StopsAfter* LastCopies.*JustDied
+                    LastCopies.*CannotWrite* LastCopies.OutlastForce* LastCopiesInMemory.*
+                    WitnessedOrders.NoDisk* WitnessedOrders.AClear*)
   list(APPEND safeguards count-only-reachable spare-halves)
   list(APPEND tests Reachability.ADeadCard* Reachability.NeitherHalf*)
   list(APPEND safeguards pass-tricklers)

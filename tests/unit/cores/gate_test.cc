@@ -71,6 +71,7 @@ TEST_F(GateTest, AnOwnerCanSayNothingThatAnOperatorSays) {
   }
   expect_no_harm();
   EXPECT_TRUE(send(connect(Party::kOperator, "operator"), removal));
+  rig_.pass(1s);
   EXPECT_EQ(member(1).state, OwnerState::kRemoved);
 }
 

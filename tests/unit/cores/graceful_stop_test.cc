@@ -24,6 +24,8 @@ class GracefulStops : public testing::Test {
     ASSERT_EQ(saved_copy(host), nullptr);
   }
 
+  void stall_shard() { rig_.set_stalled(shard_of(saved_copy(0)->value.key, 2)); }
+
   void stop(size_t host) {
     rig_.owner(host).leave();
     rig_.pass(2 * protocol::kRenewalInterval);
@@ -108,7 +110,7 @@ TEST_F(GracefulStops, ALeaseFromBeforeTheStopMakesNoRecordCurrent) {
 }
 
 TEST_F(GracefulStops, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
-  rig_.set_full(true);
+  stall_shard();
   stop(0);
   ASSERT_EQ(rig_.owner(0).graceful_stop().last_copies(), 0);
   spoil(1);
@@ -117,7 +119,7 @@ TEST_F(GracefulStops, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
 }
 
 TEST_F(GracefulStops, AHolderWhoseCopyMovesAfterItsAnswerCountsNoLonger) {
-  rig_.set_full(true);
+  stall_shard();
   stop(1);
   ASSERT_EQ(rig_.owner(1).graceful_stop().last_copies(), 0);
   const owner::Copy& copy = *saved_copy(0);
@@ -186,7 +188,7 @@ TEST_F(GracefulStops, AnOwnerStaysWhileItsRepairIsUndecidedWhateverElseItHearsOf
 
 TEST_F(GracefulStops, AnOwnerThatIsToldToStopInTheMiddleOfARepairAdoptsNothing) {
   const owner::Copy& copy = *saved_copy(0);
-  rig_.set_full(true);
+  stall_shard();
   tell(copy, protocol::Repair{{copy.value, copy.holders}, copy.holders[1]});
   rig_.owner(0).poll(rig_.now());
   stop(0);

@@ -26,7 +26,7 @@ class LastCopies : public testing::Test {
   }
   bool removes(size_t host, bool is_forced = false) {
     order(protocol::Action::kRemoveOwner, host, is_forced);
-    rig_.pass(500ms);
+    rig_.pass(2 * protocol::kSilentAfter);
     return is_removed(host);
   }
   void let_die(size_t host) {
@@ -41,7 +41,55 @@ class LastCopies : public testing::Test {
 TEST_F(LastCopies, AreRemovedOnlyByForce) {
   EXPECT_TRUE(removes(1));
   EXPECT_FALSE(removes(0));
+  let_die(0);
+  EXPECT_FALSE(removes(0));
   EXPECT_TRUE(removes(0, /*is_forced=*/true));
+}
+
+TEST_F(LastCopies, OutlastForceWhileTheirOwnerCouldSaveThem) {
+  let_die(1);
+  EXPECT_FALSE(removes(0, /*is_forced=*/true));
+}
+
+TEST_F(LastCopies, AreThoseWhoseOtherHolderHasJustDied) {
+  rig_.end(1);
+  EXPECT_FALSE(removes(0));
+}
+
+TEST_F(LastCopies, AreThoseWhoseOtherHolderStopsAfterTheCount) {
+  order(protocol::Action::kRemoveOwner, 0);
+  rig_.pass(100ms);
+  rig_.owner(1).leave();
+  rig_.pass(3s);
+  EXPECT_FALSE(is_removed(0));
+}
+
+TEST_F(LastCopies, AreThoseWhoseOtherHolderCannotWriteItsDisk) {
+  rig_.drive(1).set_failing(true);
+  ASSERT_TRUE(rig_.put_and_get({7, 7}));
+  rig_.pass(protocol::kRenewalInterval);
+  EXPECT_FALSE(removes(0));
+}
+
+TEST_F(LastCopies, KeepOutAnotherOwnerUnderTheNameOfOneThatRuns) {
+  const LinkId link{99};
+  const protocol::RunSecret secret{9, 9};
+  protocol::Register request{member(0).identity, member(0).incarnation, member(0).pool->last_id};
+  request.identity.nonce = protocol::nonce_of("0", secret);
+  const auto send = [&](const protocol::ToMaster& message) {
+    ASSERT_TRUE(rig_.frontend().on_batch(link, encode(message), rig_.now()));
+    rig_.pass(2 * protocol::kSilentAfter);
+  };
+  let_die(1);
+  rig_.frontend().on_link_up(link, protocol::Party::kOwner, "0", kNewestFormat);
+  send(protocol::Hello{secret});
+  send(protocol::CheckIn{.fleet = rig_.master().status(rig_.now()).fleet});
+  send(request);
+  ASSERT_EQ(member(0).incarnation, request.replaces);
+
+  rig_.end(0);
+  send(request);
+  EXPECT_NE(member(0).incarnation, request.replaces);
 }
 
 TEST_F(LastCopies, AreThoseWhoseOtherHolderIsSilent) {
@@ -76,6 +124,18 @@ TEST_F(LastCopies, KeepOutAFreshSuccessor) {
   rig_.drive(0).set_fresh(false);
   rig_.restart(0);
   EXPECT_NE(member(0).incarnation, predecessor);
+}
+
+TEST(LastCopiesInMemory, LeaveOnAnothersWordOnlyOnceTheRootKnowsOfTheStop) {
+  Rig rig;
+  rig.pass(1s);
+  rig.set_stalled(kRootGroup);
+  rig.owner(1).leave();
+  rig.pass(1s);
+  ASSERT_FALSE(rig.owner(1).try_to_go(/*is_overdue=*/true, rig.now()));
+  rig.set_stalled(std::nullopt);
+  rig.pass(1s);
+  EXPECT_TRUE(rig.owner(1).try_to_go(/*is_overdue=*/true, rig.now()));
 }
 
 class LastDurableCopies : public LastCopies {

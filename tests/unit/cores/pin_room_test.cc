@@ -52,6 +52,7 @@ class OwedPins : public PinRoomTest {
     rig_.pass(3s);
     rig_.drive(1).set_unusable(true);
     rig_.restart(1);
+    rig_.end(0);
     rig_.give({.action = protocol::Action::kRemoveOwner, .name = "0", .is_forced = true});
     rig_.pass(100ms);
     rig_.restart(0);

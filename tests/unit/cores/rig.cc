@@ -550,6 +550,11 @@ void Rig::give(const protocol::Order& order) {
   frontend().on_link_down(tool);
 }
 
+void Rig::give_and_listen(const protocol::Order& order) {
+  frontend().on_link_up(kListeningTool, protocol::Party::kOperator, "operator", kNewestFormat);
+  POOLKV_CHECK(frontend().on_batch(kListeningTool, encode(protocol::ToMaster(order)), now_));
+}
+
 void Rig::start_put(const Digest& key) {
   if (const auto request = reserve(key)) {
     commit(*request);
@@ -579,6 +584,11 @@ bool Rig::put_and_get(const Digest& key) {
 void Rig::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
   if (Node& node = *nodes_[(raw(link) - 1) % nodes_.size()]; node.link == link) {
     node.incoming.emplace_back(now_, Bytes(batch.begin(), batch.end()));
+  } else if (link == kListeningTool) {
+    const auto message = decode<protocol::FromMaster>(batch, kNewestFormat);
+    if (message && std::holds_alternative<protocol::OrderResult>(*message)) {
+      order_result_ = std::get<protocol::OrderResult>(*message);
+    }
   }
 }
 

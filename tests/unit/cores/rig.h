@@ -101,11 +101,16 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::optional<protocol::Commit> reserve(const Digest& key, uint32_t size = 4);
   void commit(const protocol::Commit& request);
   void give(const protocol::Order& order);  // As an operator.
+  // Likewise, with a link that stays up. The result is the latest that has come over it.
+  void give_and_listen(const protocol::Order& order);
+  const std::optional<protocol::OrderResult>& order_result() const { return order_result_; }
   void start_put(const Digest& key);
   bool put_and_get(const Digest& key = {1000, 1000});
 
  private:
   struct Node;
+
+  static constexpr LinkId kListeningTool{101};
 
   void start(size_t host, const Remnants& remnants = {});
   void settle();
@@ -180,6 +185,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   size_t spare_links_ = SIZE_MAX;
   transfer::SpareLink spare_link_{.lease = kTransferLease};
   std::optional<transfer::PullResult> next_failure_;
+  std::optional<protocol::OrderResult> order_result_;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;

@@ -23,6 +23,10 @@ TEST_F(ThreadsTest, AFenceOutlastsARenewalThatWasGrantedAfterItsThreadReadTheClo
   const protocol::ToMaster order = protocol::Order{protocol::Action::kRemoveOwner, "1"};
   rig_.frontend().on_link_up(tool, protocol::Party::kOperator, "operator", kNewestFormat);
   ASSERT_TRUE(rig_.frontend().on_batch(tool, encode(order), rig_.now()));
+  const Time end = rig_.now() + 1s;
+  while (shard_.state().unsettled_fence() == LogIndex{} && rig_.now() < end) {
+    rig_.pass(10ms);  // Until the removal has passed the count of last copies.
+  }
   rig_.pass(protocol::kServingLease - protocol::kRenewalInterval);
   EXPECT_NE(shard_.state().unsettled_fence(), LogIndex{});
   rig_.pass(500ms);

@@ -42,6 +42,9 @@ if(POOLKV_SABOTAGE)
   add_test(NAME master_without_group-by-kernel COMMAND master_test --gtest_filter=MachinesTest.*)
   set_tests_properties(master_without_group-by-kernel PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=group-by-kernel)
+  add_test(NAME master_without_name-machines-anew COMMAND master_test --gtest_filter=MachinesTest.*)
+  set_tests_properties(master_without_name-machines-anew PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=name-machines-anew)
   add_test(NAME master_without_reinstate-formers COMMAND master_test --gtest_filter=HandoversTest.*)
   set_tests_properties(master_without_reinstate-formers PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=reinstate-formers)

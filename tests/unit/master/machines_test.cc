@@ -1,3 +1,5 @@
+#include "master/core/membership/machines.h"
+
 #include <gtest/gtest.h>
 
 #include "master/core/membership/fleet_state.h"
@@ -27,7 +29,14 @@ class MachinesTest : public testing::Test {
                                  .nonce = raw(index_),
                                  .kernel = kernel,
                                  .is_machine_named = is_named};
-    order(protocol::Register{identity, latest_[name], pool});
+    const protocol::Register request{identity, latest_[name], pool};
+    if (const protocol::Member* predecessor = root_.find(request.replaces);
+        predecessor != nullptr && !is_old_log_) {
+      if (const auto first = keep_machine_from(request, *predecessor)) {
+        order(*first);
+      }
+    }
+    order(request);
     latest_[name] = root_.facts().newest;
   }
   void start_named(const std::string& name, uint64_t kernel) { start(name, kernel, {}, true); }
@@ -43,6 +52,7 @@ class MachinesTest : public testing::Test {
   FleetState root_;
   ShardState shard_;
   LogIndex index_{};
+  bool is_old_log_ = false;
   std::map<std::string, Incarnation> latest_;
 };
 
@@ -63,7 +73,17 @@ TEST_F(MachinesTest, AnOperatorsNamesStandAndAreJoined) {
   EXPECT_EQ(machines(), "bbcb");
 }
 
-TEST_F(MachinesTest, HeirsKeepTheNameThroughABootInAnyOrder) {
+TEST_F(MachinesTest, HeirsArePartedOrJoinedByTheKernelsThatTheyHaveNow) {
+  start("a", 1, PoolId{11});
+  start("b", 1, PoolId{12});
+  start("b", 2, PoolId{12});
+  EXPECT_EQ(machines(), "ab");
+  start("a", 2, PoolId{11});
+  EXPECT_EQ(machines(), "bb");
+}
+
+TEST_F(MachinesTest, HeirsInAnOldLogKeepTheName) {
+  is_old_log_ = true;
   start("a", 1, PoolId{11});
   start("b", 1, PoolId{12});
   start("b", 2, PoolId{12});

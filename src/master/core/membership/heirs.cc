@@ -35,8 +35,7 @@ bool leaves_disk_behind(const protocol::Register& successor, const protocol::Mem
   const KeptPool& pool = *predecessor.pool;
   const bool has_disk = pool.is_shutting_down ||
                         (*pool.disk_mark != protocol::DiskMark{} && !pool.unused_disk->is_none);
-  return has_disk && successor.identity.nonce != predecessor.identity.nonce &&
-         (*successor.pool != pool.last_id || *successor.has_no_disk);
+  return has_disk && (*successor.pool != pool.last_id || *successor.has_no_disk);
 }
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {

@@ -27,6 +27,18 @@ void inherit_machine(const OwnerIdentity& predecessor, Member& successor) {
   }
 }
 
+std::optional<protocol::Register> keep_machine_from(const protocol::Register& successor,
+                                                    const Member& predecessor) {
+  OwnerIdentity named = predecessor.identity;
+  if (!goes_by_kernel(named) || !goes_by_kernel(successor.identity) ||
+      named.machine == successor.identity.machine || named.nonce == successor.identity.nonce ||
+      !enforced(Safeguard::kNameMachinesAnew)) {
+    return std::nullopt;
+  }
+  named.is_machine_named = true;
+  return protocol::Register{named, predecessor.incarnation};
+}
+
 void group_by_kernel(uint64_t kernel, std::span<Member> members, LogIndex version) {
   const auto is_there = [&](const Member& member) {
     return *member.identity.kernel == kernel && member.state != protocol::OwnerState::kRemoved;

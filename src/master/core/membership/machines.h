@@ -6,15 +6,20 @@
 // Everybody else reads only `identity.machine`. See journal/machines-by-kernel.md.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "protocol/fleet.h"
 
 namespace poolkv::master {
 
-// An heir has its predecessor's pool or disk, and so is on that machine, whichever of the machine's
-// owners is back first after a boot.
+// Where the log has an heir's registration alone, that takes its predecessor's machine.
 void inherit_machine(const protocol::OwnerIdentity& predecessor, protocol::Member& successor);
+
+// But a disk may have moved, or its host may have got another name. So the leader proposes this
+// just before such a registration. It calls the predecessor's machine named, which no heir takes.
+std::optional<protocol::Register> keep_machine_from(const protocol::Register& successor,
+                                                    const protocol::Member& predecessor);
 
 // Gives one name to all members on that kernel whose machines no operator has named. It is that of
 // the oldest member there that has --machine, or else of the oldest.

@@ -51,16 +51,9 @@ class Root : public consensus::StateMachine {
   std::unique_ptr<consensus::Restoration> restore() override;
 
  private:
-  struct Watch {
-    std::optional<Time> last_heard;
-    protocol::Heartbeat heartbeat;
-    LinkId link{};  // By which that came.
-    uint64_t heartbeats = 0;
-    absl::btree_map<protocol::NamespaceId, protocol::NamespaceReads> reads;
-    Time stamp;  // The one that the owner has yet to echo.
-    std::optional<Time> ran_after;
-    Time proposed_until;  // Its health has just been proposed; give that time to apply.
-    Time pool_proposed_until;
+  struct OpenOrder {
+    LinkId link{};
+    Time since;
   };
 
   struct Leader {
@@ -69,17 +62,18 @@ class Root : public consensus::StateMachine {
           proposals(context.groups, kRootGroup, format, Salt{context.random.next()}),
           listening_since(now),
           quotas(context.fleet, now),
-          guard(context.fleet, context.random) {}
+          guard(context.fleet, context.owners, watches, context.random) {}
 
     Term term{};
     Proposals<RootCommand> proposals;
     Time listening_since;  // An outage of the masters is not the owners' silence.
     RetentionPlanner retention{listening_since};
     QuotaKeeper quotas;
+    Watches watches;
     LastCopyGuard guard;
     PinAllowances pin_allowances;
-    absl::btree_map<Incarnation, Watch> watches;
-    absl::btree_map<uint64_t, LinkId> orders;          // By nonce.
+    absl::btree_map<uint64_t, OpenOrder> orders;             // By nonce.
+    absl::btree_map<uint64_t, LogIndex> unwitnessed_clears;  // Those of them that are applied.
     absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.
     LogIndex mapped{};  // The change of masters that it has answered.
     LogIndex sized{};   // The version at which it last counted the owners.
@@ -90,6 +84,11 @@ class Root : public consensus::StateMachine {
   };
 
   bool believes(const RelayedRoster& relayed_roster) const;
+  void propose(const protocol::Register& request);
+  void answer(const protocol::OrderResult& result);
+  void answer_witnessed_clears();
+  void take_order(LinkId link, const protocol::Order& order, Time now);
+  std::vector<std::string> absent_witnesses(Time now) const;
   void carry_out(const LastCopyGuard::Verdict& verdict);
   void review_health(Time now);
   void review_pool(const protocol::Member& member, Watch& watch, Time now);

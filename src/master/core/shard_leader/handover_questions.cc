@@ -1,6 +1,7 @@
 #include "master/core/shard_leader/handover_questions.h"
 
 #include "base/sabotage.h"
+#include "master/core/shard_leader/last_copy_count.h"
 
 namespace poolkv::master {
 
@@ -49,7 +50,7 @@ void HandoverQuestions::dismiss(Incarnation owner, const Digest& key, WriteId va
 
 void HandoverQuestions::step(Time now) {
   const auto& all = state_.handovers().all();
-  if (all.empty() || now < rests_until_) {
+  if ((all.empty() && dispensable_.empty()) || now < rests_until_) {
     return;
   }
   auto next = all.lower_bound(next_);
@@ -57,22 +58,43 @@ void HandoverQuestions::step(Time now) {
     // A cleared value has no record, and its handover ends when it is swept.
     if (const std::optional record = state_.records().find(next->first)) {
       ask(*record, next->second);
+      count_dispensable(*record, next->second);
     }
   }
   next_ = next != all.end() ? next->first : Digest{};
   if (next == all.end()) {
     ++laps_;
+    dispensable_ = std::exchange(dispensable_in_lap_, {});
     rests_until_ = now + kRestBetweenQuestions;
   }
 }
 
 // A pin may wait for good, for a holder without a disk. That one's answer would change nothing.
+bool HandoverQuestions::waits_in_vain(const protocol::Record& record, Incarnation holder) const {
+  return record.pinned && *leases_.fill_of(holder).disk == DiskHealth::kNone &&
+         enforced(Safeguard::kRetainForPins);
+}
+
+void HandoverQuestions::count_dispensable(const protocol::Record& record,
+                                          const Handover& handover) {
+  const auto may_yet_sync = [&](Incarnation holder) {
+    return handover.waits_for(record, holder) &&
+           !(leases_.has_epoch(holder) && waits_in_vain(record, holder));
+  };
+  if (std::ranges::any_of(protocol::named(record.holders), may_yet_sync)) {
+    return;
+  }
+  for (const Incarnation former : handover.formers) {
+    if (!has_last_copy(state_.roster().heir_of(former).value_or(former), record, state_, leases_)) {
+      ++dispensable_in_lap_[former];
+    }
+  }
+}
+
 void HandoverQuestions::ask(const protocol::Record& record, const Handover& handover) {
   const protocol::Value& value = record.value;
   for (const Incarnation holder : protocol::named(record.holders)) {
-    const bool is_in_vain = record.pinned && *leases_.fill_of(holder).disk == DiskHealth::kNone &&
-                            enforced(Safeguard::kRetainForPins);
-    if (handover.waits_for(record, holder) && !is_in_vain) {
+    if (handover.waits_for(record, holder) && !waits_in_vain(record, holder)) {
       leases_.send_soon(holder, protocol::AskSynced{value.key, value.id});
     }
   }

@@ -20,8 +20,13 @@ class HandoverQuestions {
   // Tells an owner that it is no holder of the value, and whether it must keep its row.
   void dismiss(Incarnation owner, const Digest& key, WriteId value);
   void step(Time now);
+  // Of each former holder's copies, those that no drain should wait for, as of the last lap. Each
+  // is kept for a pin's holder without a disk, and is no last copy.
+  const ByOwner<uint64_t>& dispensable_copies() const { return dispensable_; }
 
  private:
+  bool waits_in_vain(const protocol::Record& record, Incarnation holder) const;
+  void count_dispensable(const protocol::Record& record, const Handover& handover);
   void ask(const protocol::Record& record, const Handover& handover);
 
   const ShardState& state_;
@@ -29,6 +34,8 @@ class HandoverQuestions {
   ServingLeases& leases_;
   Digest next_;  // Where this lap goes on.
   uint64_t laps_ = 0;
+  ByOwner<uint64_t> dispensable_;
+  ByOwner<uint64_t> dispensable_in_lap_;
   Time rests_until_;
 };
 

@@ -1,34 +1,49 @@
 #include "master/core/shard_leader/last_copy_count.h"
 
 #include "base/sabotage.h"
+#include "protocol/timing.h"
 
 namespace poolkv::master {
+
+using protocol::DiskHealth;
 
 namespace {
 
 constexpr int kPagesSearchedPerStep = 256;
+constexpr Duration kTimeToRenew = 2 * protocol::kRenewalOverdue;
 
 }  // namespace
 
-void LastCopyCount::begin(const AskLastCopies& question) {
+void LastCopyCount::begin(const AskLastCopies& question, Time now) {
   if (question.id != question_.id) {
     question_ = question;
     next_page_ = 0;
     values_ = 0;
+    renewed_by_ = now + kTimeToRenew;
+    is_second_walk_ = false;
   }
 }
 
-bool LastCopyCount::step() {
-  if (!next_page_ || state_.roster().version < question_.version) {
+// A holder may have yet to tell this leader that its disk works. So the first walk ends at any last
+// copy, and only a second one counts them.
+bool LastCopyCount::step(Time now) {
+  if (!next_page_ || state_.roster().version < question_.version ||
+      (is_second_walk_ && now < renewed_by_)) {
     return false;
   }
   const RecordTable& records = state_.records();
   for (int page = 0; page < kPagesSearchedPerStep && *next_page_ < records.page_count(); ++page) {
     for (const protocol::Record& record : records.page((*next_page_)++)) {
-      values_ += !records.is_cleared(record) && is_last_copy(record) ? 1 : 0;
+      values_ +=
+          !records.is_cleared(record) && has_last_copy(question_.owner, record, state_, leases_)
+              ? 1
+              : 0;
     }
   }
-  if (*next_page_ >= records.page_count()) {
+  if (values_ > 0 && !std::exchange(is_second_walk_, true)) {
+    next_page_ = 0;
+    values_ = 0;
+  } else if (*next_page_ >= records.page_count()) {
     next_page_.reset();
   }
   return !next_page_;
@@ -38,31 +53,31 @@ std::optional<LastCopyCount::Result> LastCopyCount::result() const {
   return next_page_ ? std::nullopt : std::optional(Result{question_.id, values_});
 }
 
-bool LastCopyCount::is_own(Incarnation holder) const {
-  return state_.roster().heir_of(holder).value_or(holder) == question_.owner;
-}
-
-bool LastCopyCount::is_last_copy(const protocol::Record& record) const {
-  const auto own = std::bind_front(&LastCopyCount::is_own, this);
+bool has_last_copy(Incarnation owner, const protocol::Record& record, const ShardState& state,
+                   const ServingLeases& leases) {
+  const auto own = [&](Incarnation holder) {
+    return state.roster().heir_of(holder).value_or(holder) == owner;
+  };
   const auto holders = protocol::named(record.holders);
-  const Handover* handover = state_.handovers().find(record.value.key);
+  const Handover* handover = state.handovers().find(record.value.key);
   const bool is_former = handover != nullptr && std::ranges::any_of(handover->formers, own) &&
                          enforced(Safeguard::kGuardFormerCopies);
   if (!is_former && std::ranges::none_of(holders, own)) {
     return false;
   }
   for (size_t place = 0; place < holders.size(); ++place) {
-    const Roster::Entry* other = state_.roster().find(holders[place]);
-    if (other == nullptr || own(holders[place]) || other->state != protocol::OwnerState::kLive) {
+    const Roster::Entry* other = state.roster().find(holders[place]);
+    if (other == nullptr || own(holders[place]) || other->state != protocol::OwnerState::kLive ||
+        !leases.has_epoch(holders[place])) {
       continue;
     }
-    const protocol::Fill fill = leases_.fill_of(holders[place]);
-    const protocol::DiskHealth disk = *fill.disk;
-    const bool is_mending = *fill.is_mending && enforced(Safeguard::kDoubtMendingOwners);
-    const bool is_durable_enough =
-        !is_former || (disk != protocol::DiskHealth::kNone &&
-                       handover->places[place] == Handover::Place::kSettled);
-    if (disk != protocol::DiskHealth::kStranding && !is_mending && is_durable_enough) {
+    const protocol::Fill fill = leases.fill_of(holders[place]);
+    const bool has_sound_disk =
+        (*fill.disk == DiskHealth::kSound ||
+         (*fill.disk == DiskHealth::kUnwritable && !enforced(Safeguard::kDoubtUnwritableDisks))) &&
+        !(*fill.is_mending && enforced(Safeguard::kDoubtMendingOwners));
+    if (is_former ? has_sound_disk && handover->places[place] == Handover::Place::kSettled
+                  : has_sound_disk || *fill.disk == DiskHealth::kNone) {
       return false;
     }
   }

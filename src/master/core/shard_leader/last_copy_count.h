@@ -6,11 +6,16 @@
 
 namespace poolkv::master {
 
-// Counts the values that depend on one owner, in a paced walk through the shard's records.
+// Whether the value depends on that owner, or on a predecessor that it has yet to reclaim from.
 //
-// A value depends on a holder unless another is live and can read its copies: one that is silent
-// may be dead, and one that is draining may be going on this one's word. It depends on a former
-// holder too, unless such another has a disk, and is not the one whose sync is awaited.
+// A value depends on a holder unless another is live, and has told this leader that it has a sound
+// disk or none: one that is silent may be dead, one that is draining may be going on this one's
+// word, and a disk that takes no writes may not read either. It depends on a former holder too,
+// unless such another has a disk, and is not the one whose sync is awaited.
+bool has_last_copy(Incarnation owner, const protocol::Record& record, const ShardState& state,
+                   const ServingLeases& leases);
+
+// Counts the values that depend on one owner, in a paced walk through the shard's records.
 class LastCopyCount {
  public:
   struct Result {
@@ -21,19 +26,18 @@ class LastCopyCount {
   LastCopyCount(const ShardState& state, const ServingLeases& leases)
       : state_(state), leases_(leases) {}
 
-  void begin(const AskLastCopies& question);  // A repeated question goes on where it was.
-  bool step();                                // True if that has ended the count.
+  void begin(const AskLastCopies& question, Time now);  // A repeated question goes on where it was.
+  bool step(Time now);                                  // True if that has ended the count.
   std::optional<Result> result() const;
 
  private:
-  bool is_own(Incarnation holder) const;
-  bool is_last_copy(const protocol::Record& record) const;
-
   const ShardState& state_;
   const ServingLeases& leases_;
   AskLastCopies question_;
   std::optional<size_t> next_page_;  // While it counts.
   uint64_t values_ = 0;
+  Time renewed_by_;  // Every holder that runs has renewed its lease since the question by then.
+  bool is_second_walk_ = false;
 };
 
 }  // namespace poolkv::master

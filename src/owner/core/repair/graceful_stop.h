@@ -54,7 +54,8 @@ class GracefulStop {
   size_t copies_to_move() const;        // A value that is in both tiers has two.
   // Whether nothing is saved here any more, or too few machines are left to take more of it.
   bool is_drained() const;
-  // Whether any copy is saved here, may yet be inherited, or is offered to an undecided write.
+  // Whether any copy is saved here, may yet be inherited, or is offered to an undecided write. The
+  // masters count what it has as a former holder.
   bool is_or_may_be_holder() const;
   // How many copies in memory are saved or undecided, and have no row that counts.
   size_t unwritten() const;
