@@ -10,13 +10,19 @@ then had one shape. Something that the model is given was not in a list: [a leng
 | Hash the object's pickle | That has the caller's `uuid`, and where the picture lay in its batch, so equal pictures would rarely share. |
 | **Walk every field, and list the harmless ones** | Chosen, as for settings and requests. `_fields.py` knows no engine. What it cannot read equals nothing. |
 
-vLLM's connector, its tier and LMCache all get their names from it.
+vLLM's connector, its tier and LMCache all get their names from it, and SGLang its salts.
 
 ## SGLang before 1.0
 
 SGLang 1.0 names an image by its tensors and all of its metadata, and takes a caller's hash only as a further part. So we keep its name, and hold it by tests on each
 release and by the digests of its files. 0.5.23 has three faults there. It turns a name into a single token id in its tokenizer's process, so ours would have had to replace
 code in two processes, and a cache besides, for a release that its makers have left behind. Its multimodal models are refused.
+
+## SGLang's positions
+
+[Two more](bugs/1515-a-sessions-branch.md) came from what a request has beside its images, above all their positions. To salt every request with those would part
+all prompts that differ in a later picture, from their first token. So a request keeps its hashes if SGLang's own processor made all of it at once, since the rest
+then follows from the tokens and the images. Any other is salted with every field.
 
 ## An input's neighbors
 

@@ -1,6 +1,7 @@
 """The digest that names weights."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -102,6 +103,42 @@ def test_it_covers_the_copies_that_latent_attention_computes_with():
     stale = digest_model(model)
     layer.w_kc = layer.weight.clone()
     assert digest_model(model) != stale
+
+
+def test_it_covers_the_copy_that_an_attention_backend_makes_in_its_first_step():
+    def weights(loaded):
+        model, layer = model_of(1)
+        layer.sinks = torch.nn.Parameter(torch.full([4], loaded, dtype=torch.float16), False)
+        layer.impl = SimpleNamespace(sinks=layer.sinks, _workspace=torch.rand(4))
+        before = Weights(model)
+        layer.impl.sinks = layer.impl.sinks.to(torch.float32)
+        after = Weights(model)
+        assert (after.digest(), after.count_writes()) == (before.digest(), before.count_writes())
+        layer.sinks.fill_(2)
+        return digest_model(model)
+
+    assert weights(1) != weights(2) == weights(2)
+
+
+@pytest.mark.parametrize("name", ["_combined_gate_weight", "_w_uk_packed", "_norm_weight_fp32"])
+def test_it_covers_a_layers_own_copies(name):
+    model, layer = model_of(1)
+    setattr(layer, name, torch.zeros(2, 2))
+    stale = digest_model(model)
+    getattr(layer, name).fill_(1)
+    assert digest_model(model) != stale
+
+
+def test_the_order_in_which_a_reload_registers_parameters_does_not_count():
+    def name(is_reloaded):
+        model, layer = model_of(1)
+        layer.bias = torch.nn.Parameter(torch.ones(2), requires_grad=False)
+        if is_reloaded:
+            layer._parameters["weight"] = layer._parameters.pop("weight")
+        layer.quant_method.process_weights_after_loading(layer)
+        return digest_model(model)
+
+    assert name(is_reloaded=True) == name(is_reloaded=False)
 
 
 def test_the_positions_of_the_last_step_are_not_among_the_weights():

@@ -27,6 +27,13 @@ from sglang.srt.managers.io_struct import (
     FlushCacheReqInput,
     RpcReqInput,
 )
+from sglang.srt.managers.req import Req
+from sglang.srt.managers.req_types import (
+    Modality,
+    MultimodalDataItem,
+    MultimodalInputFormat,
+    MultimodalInputs,
+)
 from sglang.srt.managers.scheduler import Scheduler
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import TokenToKVPoolAllocator
@@ -44,6 +51,7 @@ from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.storage_events import StorageEventReducer, page_rows
 from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context, get_parallel
+from sglang.srt.sampling.sampling_params import SamplingParams
 from transformers import LlamaConfig
 
 from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
@@ -54,6 +62,7 @@ from poolkv.integrations._digest import Weights
 from poolkv.integrations.differences import differences, read_facts
 from poolkv.integrations.sglang import PoolKVStorage
 from poolkv.integrations.sglang import weights as sglang_weights
+from poolkv.integrations.sglang.inputs import mend_salt
 
 PAGE = 16
 LAYERS = 3
@@ -430,6 +439,24 @@ def test_answers_that_only_a_forward_pass_gives_are_refused(cluster, rank, flag)
     refused = pytest.raises(ValueError, match="false ones")
     with get_context().override_server_args(**{flag: True}), refused:
         PoolKVStorage(config)
+
+
+def test_positions_that_a_client_brings_are_in_the_salt():
+    def salt_of(kind, shift=0, given=None):
+        request = Req("any", "", array("q", range(40)), SamplingParams(), cache_salt=given)
+        if kind:
+            item = MultimodalDataItem(modality=Modality.IMAGE, format=kind, offsets=[(30, 33)])
+            item.feature = torch.ones(4)
+            positions = torch.arange(40).expand(3, -1) + shift
+            request.extend_image_inputs(MultimodalInputs([item], mrope_positions=positions))
+        for _ in range(2):  # As when it is queued again.
+            mend_salt(request)
+        return request._user_cache_salt
+
+    brought = MultimodalInputFormat.PROCESSOR_OUTPUT
+    assert salt_of(None) is salt_of(MultimodalInputFormat.NORMAL) is None
+    assert salt_of(brought) == salt_of(brought) != salt_of(brought, shift=100) is not None
+    assert salt_of(None, given=salt_of(brought)) != salt_of(brought)
 
 
 def test_streaming_sessions_are_refused(cluster, rank):

@@ -93,6 +93,15 @@ def reset_during_a_load(model: str, transfer: str) -> None:
     while not (replies := engine.llm_engine.step()):
         pass
     assert replies[0].outputs[0].token_ids == tokens
+    _abort_a_request_for_statistics(engine)
+
+
+def _abort_a_request_for_statistics(engine: LLM) -> None:
+    """Before LMCache has been asked about it."""
+    sampling = SamplingParams(extra_args={"kv_transfer_params": {"cached_token_stats": True}})
+    engine.llm_engine.add_request("aborted", {"prompt_token_ids": prompt("aborted", 20)}, sampling)
+    engine.llm_engine.abort_request(["aborted"])
+    assert not engine.llm_engine.engine_core.engine_core.scheduler.has_unfinished_requests()
 
 
 def interrupt_a_load(model: str, transfer: str) -> None:

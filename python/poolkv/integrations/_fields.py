@@ -13,6 +13,11 @@ from typing import Any
 
 import torch
 
+DERIVED_SALT = "poolkv-"
+"""Begins each salt that stands for more than a request's own. A client's salt that begins so is
+derived again, or the client could give one that was derived for another.
+"""
+
 
 def digest_fields(
     value: object,

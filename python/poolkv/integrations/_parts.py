@@ -50,7 +50,8 @@ _PATTERNS = {
         srt/managers/scheduler_components/weight_updater.py
         srt/mem_cache/hicache_storage.py srt/mem_cache/unified_radix_cache.py srt/mem_cache/utils.py
         srt/mem_cache/hybrid_cache/hybrid_cache_controller.py srt/mem_cache/pool_host/*.py
-        srt/managers/req_types.py srt/mem_cache/multimodal_cache.py srt/multimodal/cache/*.py
+        srt/managers/req.py srt/managers/req_types.py srt/mem_cache/multimodal_cache.py
+        srt/multimodal/cache/*.py srt/session/session_controller.py
     """,
     "lmcache": """
         integration/vllm/*.py v1/distributed/api.py v1/distributed/config.py

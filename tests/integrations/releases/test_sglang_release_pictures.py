@@ -3,6 +3,7 @@
 import hashlib
 import io
 import json
+from contextlib import contextmanager
 
 import pytest
 import sglang
@@ -18,7 +19,7 @@ from poolkv.integrations.qualify.comparison import NotQualified
 pytestmark = pytest.mark.timeout(1800)
 
 TEXT = "<|vision_start|><|image_pad|><|vision_end|>What is this?"
-CACHED = 256
+TEXT_TOKENS, CACHED = 256 + 2 + 13, 256
 IS_REFUSED = sglang.__version__.startswith("0.")
 
 
@@ -40,11 +41,27 @@ def servers(cluster, models):
 
 def ask(server, png, **more):
     """Gives the cached tokens and the answer, once its pages are saved."""
+    answer = generate(server, text=TEXT, image_data=url_of(png), **more)
+    flush(server)
+    return answer
+
+
+def generate(server, **body):
     sampling = {"temperature": 0, "max_new_tokens": 8, "ignore_eos": True}
-    body = {"text": TEXT, "image_data": url_of(png), "sampling_params": sampling}
-    reply = json.loads(server.call("/generate", body | more))
-    wait_until(lambda: server.accepts("/flush_cache", {}), "no backup is under way")
+    reply = json.loads(server.call("/generate", body | {"sampling_params": sampling}))
     return reply["meta_info"]["cached_tokens"], reply["output_ids"]
+
+
+def flush(server):
+    wait_until(lambda: server.accepts("/flush_cache", {}), "no backup is under way")
+
+
+@contextmanager
+def session_of(server):
+    name = json.loads(server.call("/open_session", {"capacity_of_str_len": 10000}))
+    yield {"id": name}
+    server.call("/close_session", {"session_id": name})
+    flush(server)
 
 
 @pytest.mark.skipif(not IS_REFUSED, reason="this release names a picture by all of it")
@@ -75,6 +92,32 @@ class TestSharing:
         ask(first, blank(392, 504))
         assert ask(second, blank(504, 392))[0] == 0
         assert ask(second, blank(392, 504))[0] == CACHED
+
+    def test_a_session_that_cuts_off_a_picture_spoils_no_other(self, servers):
+        """SGLang gives the text that follows the positions of that picture."""
+        first, second = servers
+        images, question = [url_of(picture(6)), url_of(picture(7))], "And what else? " * 16
+        with session_of(first) as session:
+            generate(first, text=TEXT * 2, image_data=images, session_params=session, rid="both")
+            branch = session | {"rid": "both", "offset": TEXT_TOKENS}
+            generate(first, text=question, session_params=branch)
+
+        def in_new_session(server, **more):
+            with session_of(server) as own:
+                body = {"text": TEXT + question, "image_data": images[0], "session_params": own}
+                return generate(server, **body, **more)
+
+        _, reference = in_new_session(second, cache_salt="own")
+        assert in_new_session(second) == (0, reference)
+        assert in_new_session(first) == (448, reference)
+
+    def test_a_sessions_turn_hits_the_one_before(self, servers):
+        server = servers[0]
+        with session_of(server) as session:
+            body = {"text": TEXT, "image_data": url_of(picture(8)), "rid": "earlier"}
+            generate(server, **body, session_params=session)
+            later = session | {"rid": "earlier"}
+            assert generate(server, text="Go on.", session_params=later)[0] == CACHED
 
     def test_a_picture_that_was_seen_is_encoded_again_after_an_update(self, servers, tmp_path):
         first, second = servers

@@ -83,6 +83,12 @@ def test_a_requests_limit_on_its_stores_ends_no_server(servers, limit, stored):
     assert server.complete(tokens, 1).cached_tokens == stored
 
 
+def test_parameters_that_are_no_object_end_no_server(servers):
+    server = servers[1]
+    server.complete(prompt("a zero", 20), 1, vllm_xargs={"kv_transfer_params": 0})
+    server.complete(prompt("after a zero", 20), 1)
+
+
 def impatient(lmcache_port):
     flag, transfer = on_lmcache(lmcache_port)
     transfer = json.loads(transfer)

@@ -45,13 +45,12 @@ torch.cpu.Event = _EventThatHasHappened
 torch.cuda.cudart = lambda: SimpleNamespace(cudaHostRegister=_succeed, cudaHostUnregister=_succeed)
 
 # Its modules for Qwen look these up as they are imported, and the tests' model calls none.
-_operators = torch.library.Library("sgl_kernel", "FRAGMENT")
-for _name in (
-    "fused_qk_gemma_rmsnorm_cpu",
-    "fused_qk_gemma_rmsnorm_with_gate_cpu",
-    "fused_qkvzba_split_reshape_cat_contiguous_cpu",
-    "fused_qkvzba_split_reshape_cat_cpu",
-    "fused_sigmoid_mul_cpu",
-):
-    _operators.define(f"{_name}(Tensor x) -> Tensor")
-sys.modules["sgl_kernel.mamba"] = sys.modules[__name__]
+_OPERATORS = """
+    fused_qk_gemma_rmsnorm_cpu fused_qk_gemma_rmsnorm_with_gate_cpu fused_sigmoid_mul_cpu
+    fused_qkvzba_split_reshape_cat_contiguous_cpu fused_qkvzba_split_reshape_cat_cpu
+"""
+if __name__ == "sgl_kernel":  # A process can define an operator only once.
+    _library = torch.library.Library("sgl_kernel", "FRAGMENT")
+    for _name in _OPERATORS.split():
+        _library.define(f"{_name}(Tensor x) -> Tensor")
+    sys.modules["sgl_kernel.mamba"] = sys.modules[__name__]

@@ -159,6 +159,10 @@ class NamedLMCacheConnector(LMCacheMPConnector):
 
     def request_finished(self, request: Any, block_ids: Any) -> Any:
         self._provenance.forget(request.request_id)
+        # LMCache takes the parameters for a dict, and would assert that it has seen the request.
+        if not isinstance(request.kv_transfer_params, dict):
+            request.kv_transfer_params = None
+        self._get_or_create_request_tracker(request)
         return super().request_finished(request, block_ids)
 
     def has_pending_push_work(self) -> bool:

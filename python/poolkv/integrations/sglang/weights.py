@@ -35,6 +35,7 @@ from poolkv.integrations.sglang.facts import (
     refuse_what_a_hit_would_break,
     server_facts,
 )
+from poolkv.integrations.sglang.inputs import mend_salt
 
 # Any other request to the scheduler may have changed the weights. Each comes to all ranks together.
 _READ_ONLY_REQUESTS = (
@@ -73,6 +74,7 @@ def register() -> None:
         hooks |= older.hooks_in_place_of(_handle)
     else:
         hooks[Scheduler, "_process_input_request"] = _handle
+        hooks[Scheduler, "_add_request_to_queue"] = _queue
     # All or none, since SGLang only logs a hook that it cannot place. The backend refuses none.
     if all(hasattr(kind, method) for kind, method in hooks):
         for (kind, method), hook in hooks.items():
@@ -284,6 +286,12 @@ def _handle(handle: Callable[..., Any], scheduler: Any, request: Any) -> Any:
     if may_write:
         watcher.check(scheduler)
     return answer
+
+
+def _queue(add: Callable[..., Any], scheduler: Any, request: Any, *args: Any, **kwargs: Any) -> Any:
+    if watcher.is_wanted:
+        mend_salt(request)
+    return add(scheduler, request, *args, **kwargs)
 
 
 def _ingest(ingest: Callable[..., Any], scheduler: Any, *args: Any, **kwargs: Any) -> Any:

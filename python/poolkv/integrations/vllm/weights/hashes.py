@@ -18,6 +18,7 @@ import msgspec
 from vllm.v1.core import kv_cache_utils
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations._fields import DERIVED_SALT
 from poolkv.integrations._judged import unjudged
 
 # Any other of a request's `extra_args` is in its hashes, since a model may compute from it.
@@ -27,9 +28,6 @@ _HARMLESS_ARGUMENTS = (
     "kv_transfer_params",
     "session_id",
 )
-
-# Begins each salt that stands for more than a request's own.
-_DERIVED = "poolkv-"
 
 _vllms_seed_of = kv_cache_utils.resolve_none_hash_seed
 
@@ -50,7 +48,7 @@ def mend_hashes(scheduler: Any) -> None:
             request.cache_salt = uuid.uuid4().hex
             rehash(request)
         elif any(unhashed := _unhashed_facts(request)):
-            request.cache_salt = _DERIVED + fingerprint([request.cache_salt, unhashed])
+            request.cache_salt = DERIVED_SALT + fingerprint([request.cache_salt, unhashed])
             rehash(request)
         add_request(request)
 
@@ -121,8 +119,7 @@ def _has_misplaced_inputs(request: Any) -> bool:
 
 
 def _unhashed_facts(request: Any) -> list[object]:
-    """The last keeps a client from giving, as its own salt, one that was derived for another."""
-    looks_derived = str(request.cache_salt).startswith(_DERIVED)
+    looks_derived = str(request.cache_salt).startswith(DERIVED_SALT)
     return [_use_of_embeddings(request), _free_arguments(request), looks_derived]
 
 
