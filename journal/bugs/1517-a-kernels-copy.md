@@ -8,7 +8,7 @@
 
 **The fix.** The digest has the tensors of a layer, and of its backend, with `w`, `weight` or `sinks` as a word of their names. A vector counts by its values in float32, so the first step's conversion changes no name.
 
-**What stays.** This is still a list of what to cover. The other way round was weighed: the engines' layers assign 200 other attributes in their forward passes, and kernels write to more in place. One that we failed to list would give a server a new name at every check, which stops engines that divide experts, and none of that can be tried without a GPU. So a copy under another name, such as a bias's or an expert's, is unseen if a write bypasses the engine's loader. The manual says so.
+**What stays.** This is still a list of what to cover. The other way round was weighed: the engines' layers assign 200 other attributes in their forward passes, and kernels write to more in place. One that we failed to list would give a server a new name at every check, which stops engines that divide experts, and none of that can be tried without a GPU. So a copy under another name, such as a bias's or an expert's, is unseen if a write bypasses the engine's loader.
 
 **The cost.** A copy that is first made after the warm-up renames its server once, as an unannounced write does.
 

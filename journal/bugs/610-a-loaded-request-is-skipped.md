@@ -11,6 +11,5 @@
 **What stays.** LMCache never reports the load whose connection broke, so its pages stay held. That is part of K20.
 Nothing proves that its server will not copy them. That server does not wait for a running transfer when a worker unregisters, and orders transfers only within one connection.
 To give the pages back by a timer would risk a wrong answer. They come back when LMCache's server is restarted, unless a proxy hides that.
-`test_the_pages_of_a_load_whose_connection_broke_come_back` is expected to fail.
 
 **The test.** `test_a_request_that_waited_for_room_runs_after_its_load`
