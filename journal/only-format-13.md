@@ -30,7 +30,7 @@ It is then refused, and keeps its pool and disk for its upgrade.
 Before format 13 the root knows neither a run's boot nor its keeper. [Six proofs](finding-a-left-pool.md#before-format-13) stood in for that, and two of them guessed. Three remain: the run has that very pool,
 its predecessor closed its disk at a shutdown, or an operator says that the pool is gone. Any other run goes through the root's guard, and waits while the pool has last copies.
 
-**What it costs.** A fleet of 0.3 that comes straight from a power cut needs that word for each owner with last copies. A changed `socket` or `keeper` no longer ends the owner at once: it waits, or joins if nothing is at stake.
+**What it costs.** A fleet of 0.3 that comes straight from a power cut, or from a crash of owners with disks, needs that word for each owner with last copies. A changed `socket` or `keeper` no longer ends the owner at once: it waits, or joins if nothing is at stake.
 
 ## What stayed
 

@@ -87,7 +87,7 @@ def start_unfinished(start_cluster: Start, **shape: object) -> Cluster:
     return fleet
 
 
-def say_that_its_pool_is_gone(owner: Node) -> None:
+def say_that_no_other_keeper_has_its_pool(owner: Node) -> None:
     wait_until(lambda: "`touch " in owner.log(), "it says what to do")
     Path(owner.log().split("`touch ")[1].split("`")[0]).touch()
 

@@ -24,3 +24,8 @@ The pair for an earlier socket is alike: 0.3's record names no run, so the one t
 
 The first option was taken, since [no owner runs under masters of 0.3 any more](../only-format-13.md). Only a fleet that comes straight from a crash or a power cut now waits for an operator, once.
 `test_an_operator_can_say_that_the_pool_is_gone` is the second host.
+
+**An attack on that** still lost values. A run of 0.3 with another keeper had taken the pool's id from the disk, and crashed with unwritten values. Then 0.5 came to the first keeper, and took its outdated pool for the last run's, since 0.3 notes no run in a pool.
+But a kept pool has seen every commit that its own run has written into a label. The first draft only compared the two, and failed its test: a run that crashes in its first second has left no later commit.
+So beside a disk, such a pool counts only if the predecessor has closed that disk, as a restart does, and no label has seen more. After a crash the operator's word is needed, even with unchanged settings.
+The test is `test_an_outdated_pool_does_not_pass_for_the_last_runs`.

@@ -42,12 +42,17 @@ bool may_be_kept_at(const KeeperPlace& former, const Successor& successor) {
   return !sees_its_folder || keeper::is_present(former.socket);
 }
 
-// The id is not enough, since a disk passes it on to a new pool while the old one may be kept.
+// The id is not enough, since a disk passes it on to a new pool while the old one may be kept. If
+// the pool does not name its last run, a label that the predecessor has closed can tell: a pool
+// has seen every commit that its own run has written there.
 bool has_pool_of(const protocol::Member& predecessor, const Successor& successor) {
   const Incarnation last = successor.joined_as;
-  const bool was_its_run = last == Incarnation{} || last >= predecessor.incarnation ||
-                           std::ranges::count(predecessor.pool->awaited, last) > 0;
-  return successor.old_pool == predecessor.pool->last_id && was_its_run;
+  const bool was_its_run =
+      last >= predecessor.incarnation || std::ranges::count(predecessor.pool->awaited, last) > 0;
+  const bool is_latest =
+      !successor.has_disk ||
+      (successor.closed_disk_as == predecessor.incarnation && !successor.is_disk_ahead);
+  return successor.old_pool == predecessor.pool->last_id && (was_its_run || is_latest);
 }
 
 // The root has no keeper on record for a run before format 13, or for one that has yet to report.

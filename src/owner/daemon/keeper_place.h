@@ -16,6 +16,8 @@ struct Successor {
   protocol::PoolId old_pool{};   // If that keeper gave it one with which some run had joined.
   Incarnation joined_as{};       // The last such run, unless all were of release 0.3 or earlier.
   Incarnation closed_disk_as{};  // The run that has closed its disk, if any.
+  bool has_disk = false;
+  bool is_disk_ahead = false;  // A drive's label has seen commits that the pool has not.
 };
 
 // The file by which an operator says that no keeper holds this run's pool.

@@ -131,7 +131,9 @@ Result<std::unique_ptr<KeptPool>> KeptPool::open(const Options& options,
   if (kept->table_.fleet() != protocol::FleetId{}) {
     kept->successor_.old_pool = protocol::PoolId{kept->table_.id()};
     kept->successor_.joined_as = kept->last_words().joined_as;
+    std::ranges::copy(kept->table_.observed_commits(), std::back_inserter(kept->found_commits_));
   }
+  kept->successor_.has_disk = !options.disk.empty();
   kept->had_keeper_ = kept->deposit_.has_keeper();
   if (!kept->deposit_.has_keeper()) {
     spdlog::info("no keeper listens at {}, so a restart would empty this pool",
@@ -349,6 +351,13 @@ bool KeptPool::may_leave_pool_of(const protocol::Member& predecessor) const {
 }
 
 void KeptPool::note_disk(const DiskLabel& label) {
+  for (size_t group = 0; const ObservedCommit& seen : label.observed_commits) {
+    const LogIndex known =
+        group < found_commits_.size() ? found_commits_[group].term_span.last : LogIndex{};
+    successor_.is_disk_ahead |=
+        protocol::PoolId{label.id} == successor_.old_pool && seen.term_span.last > known;
+    ++group;
+  }
   if (label.is_closed_cleanly) {
     successor_.closed_disk_as = std::max(successor_.closed_disk_as, label.writer);
   }

@@ -82,6 +82,7 @@ class KeptPool {
   Time former_hits_end_;
   Time former_transfers_end_;
   Successor successor_;
+  std::vector<ObservedCommit> found_commits_;  // What the pool had seen, by group.
   protocol::KeeperPlace place_{.is_known = true};
   bool had_keeper_ = false;
 };

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from old_fleets import put_with_client, say_that_its_pool_is_gone
+from old_fleets import put_with_client, say_that_no_other_keeper_has_its_pool
 
 import poolkv
 from harness import (
@@ -162,7 +162,7 @@ def test_pins_of_release_0_2_keep_their_room(start_cluster: Start, pinned_later:
         wait_until(lambda: metric(fleet.owners[0], "disk_copies") == len(OLD), "they are written")
     for node in fleet.masters + fleet.owners:
         use_programs(node, BIN)
-    black_out(fleet, lambda: say_that_its_pool_is_gone(fleet.owners[0]))
+    black_out(fleet, lambda: say_that_no_other_keeper_has_its_pool(fleet.owners[0]))
     store = fleet.connect(0)
     put_eventually(store, "first", b"value")
     pin_what_fits(store, 20, patience=2)

@@ -9,7 +9,7 @@ from pathlib import Path
 from socket import create_connection
 
 import pytest
-from old_fleets import pin_with_client, say_that_its_pool_is_gone, start_as_new
+from old_fleets import pin_with_client, say_that_no_other_keeper_has_its_pool, start_as_new
 
 from containers import new_boot_id, on_host
 from harness import (
@@ -177,11 +177,15 @@ def check_waits(fleet: Cluster, owners: list[Node], words: str) -> None:
     for owner in owners:
         assert "a keeper that this run cannot see" in owner.log()
         assert "joined the fleet" not in owner.log()
+    is_on_record = "the former --socket and --keeper" not in owners[0].log()
     for owner in fleet.owners:
         owner.crash()
+    owners[0].forget_log()
     for owner in fleet.owners:
         wait_until(partial(has_left_its_ports, owner), "its container has ended too")
         owner.restart()
+    if not is_on_record and "--disk" in owners[0].argv:
+        say_that_no_other_keeper_has_its_pool(owners[0])
     assert contents(fleet.owners[0], PINS) == PINS
 
 
@@ -353,7 +357,7 @@ def test_an_operator_can_say_that_the_pool_is_gone(upgrading: Cluster) -> None:
     owner = upgrading.owners[0]
     upgrading.keepers[0].kill()
     owner.restart()
-    say_that_its_pool_is_gone(owner)
+    say_that_no_other_keeper_has_its_pool(owner)
     wait_until(lambda: "joined the fleet" in owner.log(), "it has joined")
     await_call_for_order(upgrading)
     upgrading.tool("reclaim-disks")

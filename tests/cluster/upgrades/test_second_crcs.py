@@ -13,6 +13,7 @@ from old_fleets import (
     await_second_crcs,
     old_tool,
     pin_with_client,
+    say_that_no_other_keeper_has_its_pool,
     start_as,
     start_as_new,
     stop_with_pools_kept,
@@ -234,6 +235,7 @@ def test_so_has_a_disk_whose_rows_are_yet_to_be_claimed(start_cluster: Start) ->
     for node in fleet.owners + fleet.masters:
         node.crash()
     start_as_new(fleet.masters + fleet.owners)
+    say_that_no_other_keeper_has_its_pool(fleet.owners[0])
     wait_until(fleet.masters[0].is_ready, "the master serves")
     await_second_crcs(fleet)
     assert read(fleet.connect(0), "key") == RIGHT

@@ -3,12 +3,15 @@
 import json
 import re
 import time
+from pathlib import Path
 
 import pytest
 from old_fleets import (
     old_tool,
     pin_with_client,
     put_on_old_disks,
+    put_with_client,
+    say_that_no_other_keeper_has_its_pool,
     start_as,
     start_as_new,
     start_unfinished,
@@ -16,7 +19,7 @@ from old_fleets import (
     upgrade_status,
 )
 
-from harness import BIN, KIB, Cluster, Node, complaint, metric, payload, wait_until
+from harness import BIN, KIB, Cluster, Node, complaint, metric, payload, running, wait_until
 from reboots import Start, contents, cut_power, shut_down
 from released import RELEASE_0_3, RELEASES, use_programs
 
@@ -121,13 +124,15 @@ def without_disk(owner: Node) -> list[str]:
     return owner.argv[:place] + owner.argv[place + 4 :]  # And without --disk-size.
 
 
-def await_all_on_hand(fleet: Cluster, values: dict[str, bytes]) -> None:
-    def is_ready() -> bool:
-        if any(owner["awaits_order"] for owner in fleet.status()["owners"]):
-            fleet.tool("reclaim-disks")
-        return fleet.owners[0].is_ready()
+def has_reclaimed(fleet: Cluster) -> bool:
+    """Whether the only owner has its copies back. It gets the order that it may wait for."""
+    if "poolkv reclaim-disks" in fleet.owners[0].log():
+        fleet.tool("reclaim-disks")
+    return fleet.owners[0].is_ready()
 
-    wait_until(is_ready, "the owner has its copies back")
+
+def await_all_on_hand(fleet: Cluster, values: dict[str, bytes]) -> None:
+    wait_until(lambda: has_reclaimed(fleet), "the owner has its copies back")
     assert contents(fleet.owners[0], values) == values
 
 
@@ -148,7 +153,7 @@ def test_the_way_up_gives_no_last_copy_away(start_cluster: Start, release: str) 
     assert contents(owner, PINS) == PINS
 
 
-@pytest.mark.parametrize("slip", ["no disk", "no disk later"])
+@pytest.mark.parametrize("slip", ["no disk", "no disk later", "--fresh"])
 def test_nor_those_on_a_disk_of_0_2(start_cluster: Start, slip: str) -> None:
     """Bug 1530. That release told the root nothing of its disks."""
     flags, old = ("--shards", 2, "--disk", "64MiB"), RELEASES["0.2"] / "bin"
@@ -171,3 +176,36 @@ def test_nor_those_on_a_disk_of_0_2(start_cluster: Start, slip: str) -> None:
         owner.forget_log()
     owner.restart()
     await_all_on_hand(fleet, beyond_the_pool)
+
+
+@pytest.mark.parametrize("release", ["0.2", "0.3"])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_an_outdated_pool_does_not_pass_for_the_last_runs(
+    start_cluster: Start, release: str, crashes: bool
+) -> None:
+    """The rest of bug 1290. The disk has passed the first pool's id on to the second."""
+    flags, old = ("--shards", 2, "--disk", "64MiB"), RELEASES[release] / "bin"
+    fleet = start_cluster(masters=1, owners=1, replicas=1, pool_mib=32, flags=flags, programs=old)
+    (owner,) = fleet.owners
+    put_on_old_disks(release, fleet, {"first": b"value"})
+    wait_until(lambda: metric(owner, "pool_kept"), "its pool is kept")
+    owner.stop_for_restart()
+    second = f"{owner.socket}.second"
+    with running(old / "poolkv-keeper", "--socket", second):
+        wait_until(Path(second).is_socket, "the second keeper listens")
+        owner.restart([*owner.argv, "--keeper", second, "--disk-write-limit", "1B"])
+        unwritten = {f"key {number}": payload(number, 256 * KIB) for number in range(64)}
+        put_with_client(release, owner, unwritten)
+        wait_until(lambda: metric(owner, "pool_kept"), "the second pool is kept")
+        owner.crash() if crashes else owner.stop_for_restart()
+        owner.forget_log()
+        shut_down(fleet.masters)
+
+        start_as_new(fleet.masters + fleet.owners)
+        wait_until(lambda: "last copies of" in owner.log() or has_reclaimed(fleet), "it decides")
+        assert "joined the fleet" not in owner.log()
+        owner.crash()
+        owner.restart([*owner.argv, "--keeper", second])
+        if crashes:
+            say_that_no_other_keeper_has_its_pool(owner)
+        await_all_on_hand(fleet, unwritten)
