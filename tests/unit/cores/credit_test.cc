@@ -167,6 +167,15 @@ TEST_F(Credit, TheFirstInLineIsNeverShed) {
   EXPECT_EQ(passing(0), 4);
 }
 
+TEST_F(Credit, ASaveThatHasStoodInLineStillAsksWhatIsThere) {
+  ASSERT_TRUE(rig.put_and_get(kWanted));
+  put_slowly(3 * kHalfCredit);
+  EXPECT_FALSE(ask(save()));
+  rig.pass(3s);
+  deliver();
+  EXPECT_EQ(answer().value().outcome, WriteOutcome::kAlreadyThere);
+}
+
 TEST_F(Credit, ItShrinksToWhatTheHostDelivers) {
   put_slowly(kHalfCredit + kHalfCredit / 2);
   const SlotId second = ask({.deadline = rig.now() + 5s, .sizes = {4}}).value().slot;

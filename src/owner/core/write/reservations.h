@@ -70,6 +70,7 @@ class Reservations {
     std::vector<Stake> stakes;  // While its keys are sifted, unless that stalls.
     Alarms::Handle watch;
     Time patience_ends = Time::max();  // From then on it waits for no twin.
+    Duration time_to_search{};         // And as much for its twins, each from when that begins.
   };
 
   void await_credit(const std::shared_ptr<Request>& request);
