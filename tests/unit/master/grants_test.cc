@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <map>
+#include <random>
 #include <set>
 
 namespace poolkv::master {
@@ -34,6 +35,36 @@ TEST(GrantsTest, NoOwnerSendsMoreThanFourCopiesAndNoWayIsLongerThanTheLogarithm)
       owners_on_way[reader] = longest_way;
       EXPECT_LE(longest_way, std::bit_width(hosts - 1) + 1) << hosts << " hosts";
     }
+  }
+}
+
+// Any owner with a grant may still be waiting for either of its sources.
+TEST(Grants, NoRelaysWaitInACircleHoweverTheyDropTheirCopiesAndAskAgain) {
+  const protocol::Record record{.value = {.key = {1, 7}},
+                                .holders = {Incarnation{1}, Incarnation{2}}};
+  for (const uint32_t hosts : {3, 8, 24, 600}) {
+    Grants grants;
+    std::map<Incarnation, protocol::Sources> sources;
+    std::mt19937 random(hosts);
+    for (int step = 0; step < 5000; ++step) {
+      const Incarnation owner{10 + static_cast<uint32_t>(random() % hosts)};
+      if (random() % 3 == 0) {
+        grants.forget(record.value.key, record.value.id, owner);
+        sources.erase(owner);
+        continue;
+      }
+      sources[owner] = grants.grant(record, owner);
+      std::set<Incarnation> awaited;
+      for (std::vector<Incarnation> open{owner}; !open.empty();) {
+        const protocol::Sources next = sources.at(open.back());
+        open.pop_back();
+        std::ranges::copy_if(next, std::back_inserter(open), [&](Incarnation source) {
+          return sources.contains(source) && awaited.insert(source).second;
+        });
+      }
+      ASSERT_FALSE(awaited.contains(owner)) << hosts << " hosts, step " << step;
+    }
+    EXPECT_EQ(grants.take(record.value.key).size(), sources.size());
   }
 }
 

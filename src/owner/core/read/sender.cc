@@ -7,7 +7,7 @@ namespace poolkv::owner {
 namespace {
 
 // The last blocks of a long prefix take seconds to come down a tree of slow links. The limit breaks
-// the rare cycle of three or more owners that are each told to fetch from the next.
+// a circle of relays, which only the grants of two leaders together can make.
 constexpr Duration kLongestRelayWait = 4s;
 
 // An ask stays open long after its bytes have gone, since its Done waits for a ride. So a reader
@@ -81,7 +81,7 @@ bool Sender::answer(const Ask& ask) {
   }
   // The leader may route a reader here before its answer to this owner has arrived.
   const bool is_coming = copy ? !copy->whole && copy->holds > 1 : lookups_.is_pending(route.key);
-  // A relay that dropped its copy just as it was named, and asks again, comes after its own reader.
+  // A new leader does not know who was sent to whom.
   const bool is_cycle = copy && std::ranges::count(copy->sources, route.reader) > 0;
   if (is_for_us && is_coming && !is_cycle && context_.now < ask.deadline) {
     return false;
