@@ -164,7 +164,7 @@ class MirrorFeedsTest : public testing::Test, private Host {
     });
   }
   bool may_save_count_on(const Digest& key) {
-    send(kWriter, protocol::Lookup{key});
+    send(kWriter, protocol::Lookup{.key = key, .is_use = true});
     return *std::get<protocol::Found>(peers_[kWriter].heard.back()).is_covered;
   }
 
@@ -197,6 +197,14 @@ TEST_F(MirrorFeedsTest, APutAwaitsEitherMirrorAndNoTime) {
     confirm(mirror);
     EXPECT_TRUE(is_decided(id) && may_save_count_on(key));
   }
+}
+
+TEST_F(MirrorFeedsTest, WritesOfOtherKeysHoldUpNoSave) {
+  const Digest neighbour{7, 1 + kStripes};
+  ASSERT_EQ(stripe_of(neighbour), stripe_of(kOld));
+  put(neighbour);
+  EXPECT_TRUE(may_save_count_on(kOld));
+  EXPECT_FALSE(may_save_count_on(neighbour));
 }
 
 TEST_F(MirrorFeedsTest, ARepeatedPutWaitsLikeTheFirst) {

@@ -32,12 +32,10 @@ bool Outlook::are_all_well(const protocol::Holders& holders) const {
 }
 
 protocol::Found Outlook::found(const protocol::Record& record, Incarnation asker,
-                               std::optional<protocol::Sources> sources,
-                               const Stripes& uncovered) const {
+                               std::optional<protocol::Sources> sources, bool is_covered) const {
   const bool is_degraded = !are_all_well(record.holders) && roster_.is_degraded(record.holders);
   protocol::Found found{record, sources.has_value(), is_degraded,
-                        sources.value_or(protocol::Sources{}),
-                        !uncovered[stripe_of(record.value.key)]};
+                        sources.value_or(protocol::Sources{}), is_covered};
   auto& [first, second] = found.sources;
   if (std::ranges::binary_search(overdue_, first) &&
       !std::ranges::binary_search(overdue_, second)) {

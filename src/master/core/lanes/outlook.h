@@ -3,7 +3,6 @@
 #include <bitset>
 
 #include "master/core/membership/roster.h"
-#include "master/core/shard_state/stripes.h"
 #include "protocol/shard.h"
 
 namespace poolkv::master {
@@ -25,9 +24,9 @@ class Outlook {
   bool is_lost(const protocol::Record& record) const {
     return !are_all_well(record.holders) && roster_.is_lost(record.holders);
   }
-  // With `sources`, it is a grant. For `uncovered` see MirrorFeeds.
+  // With `sources`, it is a grant. For `is_covered` see MirrorFeeds.
   protocol::Found found(const protocol::Record& record, Incarnation asker,
-                        std::optional<protocol::Sources> sources, const Stripes& uncovered) const;
+                        std::optional<protocol::Sources> sources, bool is_covered) const;
 
  private:
   // False only says that the roster must be asked.
