@@ -23,7 +23,7 @@ That last claim was wrong once owners dropped cached copies within milliseconds.
 copy just as it is named, and then asks again, comes after its own reader, and each waits for the other.
 With three small, churning pools and R = 1, about one restore in 5,000 took from 0.7 to 2.9 s, where the
 p99 was 8 ms. A pull now names its reader, and a relay that lacks the bytes declines one of its own
-sources. A cycle of three or more still ends only by patience: see [below](#a-cycle-on-600-hosts).
+sources. For a cycle of three or more, see [below](#a-cycle-on-600-hosts).
 
 Only if both fail does a reader turn to the holders: at once if one has declined or is dead, and
 after 400 ms more for each if both are silent. A stopped relay now costs 35 to 38 ms (five gets).
@@ -82,11 +82,21 @@ two seconds, and all ended together, 4.0 s after the first. That is `kLongestRel
 
 No log says why it had none, but a cycle fits. A relay that drops its unfinished copy and asks again goes to the end of the list, while its readers
 still wait for it. If it was a root, it is then sent into its own subtree, which is half of the hosts, for 340 of 592 sizes of the tree.
-[Two tests](relays-in-a-circle.patch) show that, and that three relays in a circle are still waiting after 3.9 s. No answer is wrong.
+No answer is wrong. [It was later shown on 24 real hosts](bugs/N8-relays-in-a-circle.md).
 
-**It is not cured.** A shorter limit would fail the long prefixes on slow links that the 4 s are for. To put off the `Forget` could make a leader forget a
-later grant. The cure is to keep an order that a second ask cannot change: the leader numbers each value's grants, and a relay keeps only readers with
-a later number waiting. That adds a field to `Found` and one to `Route`, and would replace both the check for a cycle of two and the limit's first purpose.
+**The cure** is to keep an order that a second ask cannot change. The leader remembers whom it has named to each reader, and puts an owner that asks
+again before the first that was sent to it. So every source still comes before its readers, and no message changes. These were weighed, and not built:
+
+| | Why not |
+|---|---|
+| A shorter limit | It would fail the long prefixes on slow links that the 4 s are for. |
+| A relay that drops its copy declines its waiting readers | It does so already. But a reader asks only once it has the blocks before, and by then the relay has its new grant. |
+| The owner puts off its `Forget` | The leader would name relays that have nothing, and their readers would turn to the holders. |
+| Whoever asks again is sent to the holders | Once a popular prefix has been dropped, that is every host. |
+| The leader keeps a vacant place | Lists never shrink, and hosts that come back in another order find their parents missing. |
+| Grants have numbers, and a relay keeps only later readers waiting | It adds a field to `Found` and one to `Route`. |
+
+The grants of two leaders can still make a circle together, if a relay drops its copy during a handover. The limit of 4 s ends that.
 
 ## No cancelling
 

@@ -263,5 +263,5 @@ of restores, 86 to 95% were on the 57 to 102 hosts that were not sound. Each run
   hypervisor, the slowest saves took over 2 s, and most hosts then had theirs refused at once, for 1 s in one run and over 5 s in the other. Likewise a master that lost
   60% for 15 s kept its ten shards for most of that time. The records do not say which master led the busy shard. Smaller shares are from single starved hosts.
 - **Once, new prompts stalled most hosts.** In the first 4 s of the trial's phase at twice the load, 19,500 restores on 358 hosts took over a second. They
-  waited behind one relay without bytes, until its limit of 4 s, [most likely in a cycle](fan-out.md#a-cycle-on-600-hosts). That is not cured.
+  waited behind one relay without bytes, until its limit of 4 s, [most likely in a cycle](fan-out.md#a-cycle-on-600-hosts). That has [since been cured](bugs/N8-relays-in-a-circle.md).
 - **The machines.** Their links and their stolen time set the p99 here, so these runs cannot show a restore under 1 ms.
