@@ -452,6 +452,22 @@ TEST_F(DiskRestarts, RepairFillsANewDiskWhileTheOldDiskIsAwaited) {
   EXPECT_EQ(count_readable(), last_);
 }
 
+// Bugs 1532 and 1533.
+TEST_F(DiskRestarts, NothingIsEvictedForRepairsToADiskThatIsStillOpening) {
+  put_more(5 * kInAPool / 2);
+  rig_.end(0);
+  rig_.give({.action = protocol::Action::kRemoveOwner,
+             .name = status(0).member.identity.name,
+             .is_forced = true});
+  rig_.drive(0) = MemoryDrive(4 * Rig::kPoolBytes);
+  rig_.drive(0).set_hanging(true);
+  rig_.restart(0);
+  rig_.pass(8s);
+  rig_.drive(0).set_hanging(false);
+  EXPECT_TRUE(within(30s, [&] { return report().disk->copies > last_; }));
+  EXPECT_EQ(report().evictions, 0);
+}
+
 TEST_F(DiskRestarts, ADiskThatTheLastRunDidWithoutIsStillTheAwaitedOne) {
   put_more(4);
   for (const size_t host : {0, 1}) {

@@ -367,6 +367,22 @@ TEST_F(FormerHoldersWithKeptPools, AwaitTheirDisksHoweverLateThoseOpen) {
   expect_first(kPins);
 }
 
+TEST_F(FormerHoldersWithKeptPools, FetchWhatADiskThatNeverOpensHas) {
+  for (const size_t host : {0, 1}) {
+    rig_.drive(host).set_hanging(true);
+    rig_.restart(host, {});
+  }
+  rig_.pass(300ms);
+  rig_.lose_pool(2);
+  rig_.lose_pool(3);
+  rig_.pass(2s);
+  rig_.drive(1).set_hanging(false);
+  rig_.pass(20s);
+  EXPECT_TRUE(rig_.owner(0).is_ready(rig_.now()));
+  rig_.end(1);
+  expect_first(kPins);
+}
+
 TEST_F(FormerHoldersWithKeptPools, AwaitThemNoLongerOnceTheValuesHaveEnded) {
   for (const size_t host : {0, 1}) {
     rig_.drive(host).set_hanging(true);

@@ -44,19 +44,38 @@ void LostCopyReports::give_up(DiskCopy& copy) {
 }
 
 void LostCopyReports::on_record(const protocol::Record& record) {
-  if (!protocol::names(record.holders, context_.self) || awaits_row(record.value.id)) {
+  const WriteId value = record.value.id;
+  if (!protocol::names(record.holders, context_.self)) {
+    unbacked_.erase(value);
     return;
   }
-  const Copy* copy = copies_.peek(record.value.id);
-  if ((copy == nullptr || !copy->whole) && !copies_.is_on_disk(record.value.id)) {
+  const Copy* copy = copies_.peek(value);
+  if ((copy != nullptr && copy->whole) || copies_.is_on_disk(value)) {
+    if (unbacked_.contains(value)) {
+      stop_awaiting_row(value);
+    }
+  } else if (awaits_row(value)) {
+    unbacked_[value] = record;
+  } else {
     disown(record.value);
   }
 }
 
-void LostCopyReports::ask_shard(const Digest& key) {
-  if (!lookups_.is_pending(key)) {
-    lookups_.ask({key}, context_.now + protocol::kServingLease, [](const Answer& /*answer*/) {});
+void LostCopyReports::ask_shard(const Digest& key, Hold copy) {
+  if (copy || !lookups_.is_pending(key)) {
+    lookups_.ask({key}, context_.now + protocol::kServingLease,
+                 [copy = std::move(copy)](const Answer& /*answer*/) {});
   }
+}
+
+void LostCopyReports::stop_awaiting_row(WriteId value) {
+  awaited_rows_.erase(value);
+  unbacked_.erase(value);
+}
+
+void LostCopyReports::await_no_rows() {
+  awaited_rows_.clear();
+  unbacked_.clear();
 }
 
 }  // namespace poolkv::owner

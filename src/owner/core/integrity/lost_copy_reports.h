@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "owner/core/metadata/lookups.h"
@@ -24,11 +25,14 @@ class LostCopyReports {
   // A leader has just sent the record. If it names this owner, there must be a whole copy.
   void on_record(const protocol::Record& record);
   // A peer says that the key's record names this owner. The leader's answer goes to `on_record`.
-  void ask_shard(const Digest& key);
+  // `copy` is kept until then.
+  void ask_shard(const Digest& key, Hold copy = {});
   // The disk may have a row of this value that is yet to be read, so no record proves it missing.
   void await_row(WriteId value) { awaited_rows_.insert(value); }
-  void stop_awaiting_row(WriteId value) { awaited_rows_.erase(value); }
-  void await_no_rows() { awaited_rows_.clear(); }
+  void stop_awaiting_row(WriteId value);
+  void await_no_rows();
+  // The records that name this owner for such a row. Until it is read, nobody can count on them.
+  const std::map<WriteId, protocol::Record>& unbacked() const { return unbacked_; }
   bool awaits_row(WriteId value) const { return awaited_rows_.contains(value); }
   bool awaits_any_row() const { return !awaited_rows_.empty(); }
 
@@ -42,6 +46,7 @@ class LostCopyReports {
   ShardWrites& writes_;
   std::set<WriteId> under_way_;
   std::set<WriteId> awaited_rows_;
+  std::map<WriteId, protocol::Record> unbacked_;
   std::vector<WriteId> unreadable_;  // Since the last poll.
 };
 

@@ -31,6 +31,7 @@ class Mender {
   size_t mends_on(DriveId drive) const;
   void check_suspects(DriveId drive);
   void empty_lost_drives();
+  void fetch_unbacked();
   bool can_leave_its_drive(const DiskCopy& copy) const;
   bool is_to_be_replaced(const DiskCopy& copy) const;
   void start(WriteId value);
@@ -47,6 +48,9 @@ class Mender {
   std::vector<WriteId> finished_;  // Among those.
   size_t next_slot_ = 0;           // Of the lap over lost drives.
   Time next_step_;
+  WriteId last_unbacked_;  // Of the lap over those.
+  size_t unbacked_fetches_ = 0;
+  Time next_lap_over_unbacked_;
 };
 
 }  // namespace poolkv::owner
