@@ -12,6 +12,8 @@ A second reading found that this held only for a disk that opens in time. A plac
 
 To hand the place back to the predecessor would be tidier, but no command does that for a pin. To put off the falling back until the reclaim is over would hang an heir that lacks one drive, since each would wait for the other.
 
-**The cost.** Until that disk is read, such a record counts a copy that cannot be read, and the heir is not ready. If the disk is dead, a restart of the owner makes those copies awaited like any others.
+**The rest.** With a dead disk, such a record went on counting a copy that could not be read, and the heir was not ready until a restart. It now fetches the value from another holder, and no removal counts on it meanwhile.
+
+**The cost.** If no holder has the value, the heir is not ready until that disk is read, as for any last copy.
 
 **The tests.** `FormerHoldersWithKeptPools.*`.

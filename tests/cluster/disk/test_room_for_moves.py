@@ -1,4 +1,4 @@
-"""Values that move to an owner take the room on its disk, and push nothing out of its pool."""
+"""No value is evicted, or counted on, against the room that the pools and disks have."""
 
 import threading
 
@@ -13,8 +13,8 @@ def test_a_drain_waits_for_a_disk_that_is_opening(start_cluster: Start) -> None:
     flags = ("--shards", 2, "--disk", "64MiB")
     fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=8, flags=flags)
     old, new = fleet.owners
-    fleet.tool("drain", new.name)
-    new.exit_status()
+    new.kill()
+    fleet.tool("remove", "--force", new.name)
     values = {f"key {number}": payload(number, 256 * KIB) for number in range(80)}
     with old.connect() as store:
         for count, (key, value) in enumerate(values.items(), start=1):
@@ -23,7 +23,7 @@ def test_a_drain_waits_for_a_disk_that_is_opening(start_cluster: Start) -> None:
 
     shim = DiskShim(fleet.dir / "fault")
     shim.set("hung")
-    new.restart(shim.command(new.argv))
+    new.restart(shim.command(new.argv_with("--disk", fleet.dir / "new")))
     opens = threading.Timer(8, shim.set, [None])
     opens.start()
     try:

@@ -8,7 +8,7 @@ using owner::DiskRow;
 
 bool MemoryDrive::work_for(owner::Owner& core, owner::DriveId id, Time now) {
   const auto is_held = [&](const Operation& one) {
-    return (holds_writes_ && one.is_write) || (holds_syncs_ && one.is_sync);
+    return ((holds_writes_ || now < next_writes_) && one.is_write) || (holds_syncs_ && one.is_sync);
   };
   if (hangs_ || (std::ranges::all_of(under_way_, is_held) && !is_opening_)) {
     return false;
@@ -21,6 +21,7 @@ bool MemoryDrive::work_for(owner::Owner& core, owner::DriveId id, Time now) {
   std::ranges::partition_copy(std::exchange(under_way_, {}), std::back_inserter(under_way_),
                               std::back_inserter(due), is_held);
   for (const Operation& operation : due) {
+    next_writes_ = operation.is_write ? now + time_between_writes_ : next_writes_;
     const bool fails = fails_ || (is_full_ && operation.is_write);
     core.on_disk_done(id, {operation.id, fails ? DiskResult::kFailed : operation.run(), {}, syncs_},
                       now);

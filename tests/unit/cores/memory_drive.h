@@ -19,6 +19,7 @@ class MemoryDrive : public owner::Drive {
 
   void set_hanging(bool hangs) { hangs_ = hangs; }
   void set_holding_writes(bool holds) { holds_writes_ = holds; }
+  void set_time_between_writes(Duration time) { time_between_writes_ = time; }  // In batches.
   void set_holding_syncs(bool holds) { holds_syncs_ = holds; }
   void set_unusable(bool is_unusable) { is_unusable_ = is_unusable; }
   void set_fresh(bool is_fresh) { is_fresh_ = is_fresh; }  // It erases nothing, though.
@@ -67,6 +68,8 @@ class MemoryDrive : public owner::Drive {
   std::vector<Operation> under_way_;
   WriteId unreadable_;
   WriteId never_readable_;
+  Duration time_between_writes_{};
+  Time next_writes_;
   bool is_opening_ = false;
   bool hangs_ = false;
   bool holds_writes_ = false;
