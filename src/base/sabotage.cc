@@ -72,7 +72,7 @@ Safeguard named(std::string_view name) {
       {"keep-unconfirmed", Safeguard::kKeepUnconfirmed},
       {"erase-only-named-fleets", Safeguard::kEraseOnlyNamedFleets},
       {"await-witness", Safeguard::kAwaitWitness},
-      {"erase-only-own-fleets", Safeguard::kEraseOnlyOwnFleets},
+      {"yield-only-held-addresses", Safeguard::kYieldOnlyHeldAddresses},
       {"sync-only-in-place", Safeguard::kSyncOnlyInPlace},
       {"trust-disk-again", Safeguard::kTrustDiskAgain},
       {"keep-rows-of-pool", Safeguard::kKeepRowsOfPool},

@@ -195,18 +195,18 @@ enum class Safeguard {
   kMarkOnShards,          // Any shard commits those marks, so none is lost with the root,
   kAwaitEveryMark,        // and an heir gives nothing up before it has heard each shard's,
   kKeepUnconfirmed,       // however often it restarts meanwhile.
-  kEraseOnlyOwnFleets,    // A disk is erased only if its own fleet was outlived,
-  kEraseOnlyNamedFleets,  // or if an order has named that fleet.
-  kAwaitWitness,          // A write that the witness record lacks is not acknowledged.
-  kSyncOnlyInPlace,       // A sync fails if the next run would not find the files.
-  kWriteOutBeforeGoing,   // An owner leaves its values to its disk only when they are all there,
-  kMovePinsAtShutdown,    // and its pins only if no other machine takes them.
-  kReadBackForOthers,     // No owner counts on a closed disk for a copy that was not read first.
-  kReadBackForAbsent,     // That is all that it shares with a holder which does not answer,
-  kNoteLateRepairs,       // but for what repair has brought that one since.
-  kWriteInLaps,           // What has found no room on that disk is tried again.
-  kClaimTwinsAtShutdown,  // A disk that is in doubt holds up no shutdown.
-  kWriteUndecided,        // A stop writes undecided copies too.
+  kYieldOnlyHeldAddresses,  // A fleet is replaced only at addresses that it has had,
+  kEraseOnlyNamedFleets,    // and its disks are erased only if an order has named it.
+  kAwaitWitness,            // A write that the witness record lacks is not acknowledged.
+  kSyncOnlyInPlace,         // A sync fails if the next run would not find the files.
+  kWriteOutBeforeGoing,     // An owner leaves its values to its disk only when they are all there,
+  kMovePinsAtShutdown,      // and its pins only if no other machine takes them.
+  kReadBackForOthers,       // No owner counts on a closed disk for a copy that was not read first.
+  kReadBackForAbsent,       // That is all that it shares with a holder which does not answer,
+  kNoteLateRepairs,         // but for what repair has brought that one since.
+  kWriteInLaps,             // What has found no room on that disk is tried again.
+  kClaimTwinsAtShutdown,    // A disk that is in doubt holds up no shutdown.
+  kWriteUndecided,          // A stop writes undecided copies too.
   // Last copies. Short of force, the root gives up none
   kGuardRemovals,         // for an order,
   kGuardLeftDisks,        // or for a successor that leaves a disk behind,

@@ -13,7 +13,6 @@ namespace {
 
 // In format 10, since the program that is started may be of another release.
 constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
-constexpr const char* kOutlived = "POOLKV_OUTLIVED_FLEET";
 constexpr const char* kStillFresh = "POOLKV_STILL_FRESH";
 
 Error start_again(const std::filesystem::path& program, char** argv) {
@@ -24,17 +23,13 @@ Error start_again(const std::filesystem::path& program, char** argv) {
 }  // namespace
 
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor,
-                   std::optional<protocol::FleetId> joined) {
+                   const protocol::CheckInReply& successor, bool is_still_fresh) {
   std::string text;
   for (const std::byte byte : encode(successor, Format::k10)) {
     text += fmt::format("{} ", std::to_integer<unsigned>(byte));
   }
   setenv(kVariable, text.c_str(), 1);
-  if (joined) {
-    setenv(kOutlived, std::to_string(raw(*joined)).c_str(), 1);
-  }
-  return start_again(program, argv);
+  return is_still_fresh ? start_again_fresh(program, argv) : start_again(program, argv);
 }
 
 Error start_again_fresh(const std::filesystem::path& program, char** argv) {
@@ -42,16 +37,10 @@ Error start_again_fresh(const std::filesystem::path& program, char** argv) {
   return start_again(program, argv);
 }
 
-bool take_inherited_order_to_be_fresh() {
-  return std::getenv(kStillFresh) != nullptr && unsetenv(kStillFresh) == 0;
-}
-
-std::optional<protocol::FleetId> outlived_fleet() {
-  const char* text = std::getenv(kOutlived);
-  uint64_t id = 0;
-  return std::istringstream(text != nullptr ? text : "") >> id
-             ? std::optional(protocol::FleetId{id})
-             : std::nullopt;
+bool is_fresh_start(bool has_flag) {
+  const bool is_still_fresh = std::getenv(kStillFresh) != nullptr;
+  unsetenv(kStillFresh);
+  return is_still_fresh || (has_flag && std::getenv(kVariable) == nullptr);
 }
 
 protocol::CheckInReply inherited_fleet() {

@@ -10,18 +10,14 @@
 
 namespace poolkv::owner {
 
-// Returns only if it fails.
+// These two return only if they fail.
 Error start_afresh(const std::filesystem::path& program, char** argv,
-                   const protocol::CheckInReply& successor,
-                   std::optional<protocol::FleetId> joined);
+                   const protocol::CheckInReply& successor, bool is_still_fresh);
+Error start_again_fresh(const std::filesystem::path& program, char** argv);
 
-Error start_again_fresh(const std::filesystem::path& program, char** argv);  // Likewise.
-
-// Whether that has started this run. Only the first call says so, or the order would outlast it.
-bool take_inherited_order_to_be_fresh();
-// The fleet that the run which `start_afresh` has ended had joined. Only its disk may be emptied:
-// any other may be sound, and have met the wrong masters.
-std::optional<protocol::FleetId> outlived_fleet();
+// Call it once. A run that one of those has started is fresh only if it was told so there, since
+// the flag in its arguments may have been obeyed long ago.
+bool is_fresh_start(bool has_flag);
 // Blank unless `start_afresh` has started this run.
 protocol::CheckInReply inherited_fleet();
 

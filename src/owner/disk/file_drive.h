@@ -16,7 +16,6 @@ struct DriveOptions {
   uint64_t bytes = 0;
   DriveId id{};
   bool is_fresh = false;  // Whatever this owner has left there is to be erased.
-  std::optional<protocol::FleetId> outlived_fleet;  // So is a disk of this fleet.
 };
 
 // What a drive needs of its owner. The events come on the drive's threads, and may call it.

@@ -1,11 +1,20 @@
-"""Owners that run while a fleet is formatted anew empty their disks and use them (bug 724)."""
+"""After a fleet is formatted anew, owners empty their disks by order (bugs 724 and 1535)."""
 
 import shutil
 
 import pytest
 
 from harness import Cluster, Node, complaint, metric, output_of, put_eventually, wait_until
-from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
+from reboots import (
+    Start,
+    await_call_for_order,
+    boot,
+    contents,
+    cut_power,
+    put_on_disks,
+    shut_down,
+    start_with_disks,
+)
 
 SECRET = b"what the former fleet has stored"
 
@@ -51,9 +60,9 @@ def test_running_owners_use_their_disks_in_a_new_fleet(
     put_on_disks(fleet, [("key", SECRET)])
     assert all(SECRET in files_of(owner)["poolkv.values"] for owner in fleet.owners)
     former = format_anew(fleet, rebooted)
-    if rebooted:
-        await_advice(fleet, former, "o0, o1")
-        fleet.tool("erase-disks", former)
+    await_advice(fleet, former, "o0, o1")
+    assert all(SECRET in files_of(owner)["poolkv.values"] for owner in fleet.owners)
+    fleet.tool("erase-disks", former)
     wait_until(lambda: all(map(works, fleet.owners)), "disks work", 15)
     wait_until(lambda: not fleet.status()["warnings"], "the status is content")
     assert not any(SECRET in file for owner in fleet.owners for file in files_of(owner).values())
@@ -63,6 +72,32 @@ def test_running_owners_use_their_disks_in_a_new_fleet(
     boot(fleet.owners)
     fleet.tool("wait")
     assert contents(fleet.owners[1], ["key", "later"]) == {"key": None, "later": b"saved"}
+
+
+def test_disks_outlast_a_founding_that_is_taken_back(start_cluster: Start) -> None:
+    """A master's backup from before its first start founds a fleet too."""
+    fleet = start_with_disks(start_cluster, "16MiB")
+    (master,) = fleet.masters
+    fleet.owners[0].restart()  # Its --fresh must count for that start alone.
+    fleet.tool("wait")
+    with fleet.owners[0].connect() as store:
+        put_eventually(store, "pin", SECRET, pin=True)
+    former = fleet.status()["fleet"]
+    master.crash()
+    right = master.data_dir.rename(fleet.dir / "right")
+    output_of(*master.argv, "--format")
+    boot([master])
+    wait_until(master.is_ready, "it serves")
+    await_advice(fleet, former, "o0, o1")
+
+    master.crash()
+    shutil.rmtree(master.data_dir)
+    right.rename(master.data_dir)
+    cut_power(fleet, fleet.owners)
+    boot([master, *fleet.owners])
+    await_call_for_order(fleet)
+    fleet.tool("reclaim-disks")
+    assert contents(fleet.owners[0], ["pin"]) == {"pin": SECRET}
 
 
 def test_the_order_erases_only_the_disks_of_the_fleet_that_it_names(start_cluster: Start) -> None:

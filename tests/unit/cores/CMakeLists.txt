@@ -127,6 +127,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests LastCopies.KeepOutAnother* LastCopies.*StopsAfter* LastCopies.*JustDied
                     LastCopies.*CannotWrite* LastCopies.OutlastForce* LastCopiesInMemory.*
                     WitnessedOrders.NoDisk* WitnessedOrders.AClear*)
+  list(APPEND safeguards yield-only-held-addresses)
+  list(APPEND tests FleetSelector.*AreToMove)
   list(APPEND safeguards count-only-reachable spare-halves)
   list(APPEND tests Reachability.ADeadCard* Reachability.NeitherHalf*)
   list(APPEND safeguards pass-tricklers)

@@ -129,6 +129,19 @@ TEST(FleetSelector, OutlastsItsRootWhileTheOtherFleetHasAMinorityOfTheMasters) {
   EXPECT_TRUE(fleet_selector.successor(kLater));
 }
 
+TEST(FleetSelector, OutlastsItsRootWhileTheOtherFleetIsOnlyWhereItsMastersAreToMove) {
+  FleetSelector fleet_selector = joined();
+  hear(fleet_selector, 1, of(kOurs, true, 2, {"4"}), kStart);
+  fleet_selector.on_link_down(LinkId{1});
+  fleet_selector.on_link_down(LinkId{2});
+  hear(fleet_selector, 4, of(kTheirs, true, 1, {"4"}), kLater);
+  EXPECT_FALSE(fleet_selector.successor(kLater));
+
+  hear(fleet_selector, 4, of(kOurs, true, 2, {"4"}), kStart);
+  hear(fleet_selector, 4, of(kTheirs, true, 1, {"4"}), kLater);
+  EXPECT_TRUE(fleet_selector.successor(kLater));
+}
+
 TEST(FleetSelector, HoldsWhileItsOwnRootAnswers) {
   FleetSelector fleet_selector = joined();
   hear(fleet_selector, 1, of(kOurs, true), kLater);

@@ -4,8 +4,8 @@ poolkv_test(disk_test SOURCES file_drive_test.cc files_test.cc index_test.cc mai
             LIBRARIES poolkv_owner_disk)
 
 if(POOLKV_SABOTAGE)
-  set(safeguards erase-only-own-fleets sync-only-in-place)
-  set(tests FilesOfADisk.AreErasedOnly* FilesOfADisk.AreNotSynced*)
+  set(safeguards sync-only-in-place)
+  set(tests FilesOfADisk.AreNotSynced*)
   list(APPEND safeguards check-unsynced-rows)
   list(APPEND tests IndexOnDisk.LeavesOutForGood*)
   list(APPEND safeguards await-witness)

@@ -82,16 +82,6 @@ TEST_F(FilesOfADisk, AreLockedByTheirFolderOnlyForSomebodyWhoHasTheIndexOpen) {
   EXPECT_FALSE(*DiskFiles().open(options_.folder));
 }
 
-TEST_F(FilesOfADisk, AreErasedOnlyIfTheirOwnFleetWasOutlived) {
-  open();
-  ASSERT_EQ(sync({.id = kLabelId, .fleet = protocol::FleetId{1}}), DiskResult::kDone);
-  write_page(0, 0);
-  options_.outlived_fleet = protocol::FleetId{2};
-  EXPECT_EQ(open()->rows.size(), 1);
-  options_.outlived_fleet = protocol::FleetId{1};
-  EXPECT_EQ(open()->rows.size(), 0);
-}
-
 TEST_F(FilesOfADisk, AreNotSyncedUnlessTheNextRunWouldFindThem) {
   for (const DiskFile file : {DiskFile::kValues, DiskFile::kIndex}) {
     open_and_sync();

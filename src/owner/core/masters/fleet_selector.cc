@@ -205,6 +205,9 @@ void FleetSelector::take_news() {
   for (auto& [id, link] : links_) {
     if (std::ranges::count(own_.masters, link.master.address, &protocol::MasterInfo::address) > 0) {
       link.is_at_masters_address = true;
+      if (link.said.fleet == own_.fleet || !enforced(Safeguard::kYieldOnlyHeldAddresses)) {
+        held_.insert(link.master.address);
+      }
     }
   }
 }
@@ -222,7 +225,8 @@ FleetSelector::Addresses FleetSelector::addresses_of_masters() const {
 bool FleetSelector::has_most_of(const Addresses& addresses, FleetId fleet) const {
   std::set<std::string_view> names;
   for (const auto& [id, link] : links_) {
-    if (link.said.fleet == fleet && addresses.contains(link.master.address)) {
+    const std::string& address = link.master.address;
+    if (link.said.fleet == fleet && addresses.contains(address) && held_.contains(address)) {
       names.insert(link.master.name);
     }
   }

@@ -102,6 +102,9 @@ class FleetSelector {
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;
 
   Addresses configured_;
+  // Those, and the masters' addresses at which this fleet has answered. To any other it may only be
+  // about to move, so what answers there has taken nobody's place.
+  Addresses held_ = configured_;
   protocol::CheckInReply own_;
   bool is_record_unread_;
   WitnessRecord witness_record_;  // The last run's. It has no say in the choice.
