@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from harness import PATIENCE
 
-FORMAT = 12
+FORMAT = 13
 MAILBOXES = 4096
 MOST_KEYS = 1024
 

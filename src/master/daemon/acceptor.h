@@ -21,7 +21,7 @@ class Acceptor final : net::LinkEvents {
 
  private:
   Result<> vet(net::Role role, FormatRange offered) override {
-    return older_daemons_.vet(role, offered, Clock::now());
+    return older_daemons_.vet(role, offered);
   }
   net::Links* home_for(const net::Peer& peer) override { return &homes_(peer); }
   // No link stays long enough for these.
@@ -33,6 +33,7 @@ class Acceptor final : net::LinkEvents {
   const Homes homes_;
   net::EventLoop loop_;
   net::Links links_;
+  net::Timer ticker_{loop_, OlderDaemons::kTick, [this] { older_daemons_.on_tick(); }};
   std::jthread thread_;
 };
 

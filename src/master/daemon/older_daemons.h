@@ -18,29 +18,31 @@ namespace poolkv::master {
 // may the root raise the format. Any thread may call this.
 class OlderDaemons {
  public:
-  void listen_from(Time now) { may_run_until_ = now + kLongestSilence; }
+  // Silence is counted in ticks of the thread that listens, so that a stall does not pass for it.
+  static constexpr Duration kTick = 100ms;
+  void on_tick() { silent_ticks_ += may_any_run() ? 1 : 0; }
+
   void set_disk_format(Format format) { is_disk_older_ = format < kOldestPeerFormat; }
 
   // For each peer that greets.
-  Result<> vet(net::Role role, FormatRange offered, Time now) {
+  Result<> vet(net::Role role, FormatRange offered) {
     if (!is_disk_older_ || role == net::Role::kOperator || offered.oldest >= kOldestPeerFormat) {
       return {};
     }
-    listen_from(now);
+    silent_ticks_ = 0;
     return Error{ErrorCode::kRefused,
-                 "it is of an earlier release, and this master's disk is not yet of "
-                 "format " +
+                 "it is of an earlier release, and this master's disk is not yet of format " +
                      to_string(kOldestPeerFormat) + ". " + kWayUpFromOlderFormat};
   }
 
-  bool may_any_run(Time now) const { return now < may_run_until_.load(); }
+  bool may_any_run() const { return silent_ticks_ < kLongestSilence / kTick; }
 
  private:
   // A daemon that runs dials each master several times a second, or after a connection's timeout.
   static constexpr Duration kLongestSilence = 3s;
 
   std::atomic<bool> is_disk_older_ = true;
-  std::atomic<Time> may_run_until_;
+  std::atomic<int64_t> silent_ticks_ = 0;
 };
 
 }  // namespace poolkv::master

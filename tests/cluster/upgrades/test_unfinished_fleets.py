@@ -106,17 +106,25 @@ def test_an_owner_that_waits_joins_once_0_4_has_finished(start_cluster: Start) -
 
 
 def test_the_masters_rise_once_the_last_old_owner_has_stopped(start_cluster: Start) -> None:
-    fleet = start_in_format_12(start_cluster, "0.3", masters=1)
-    fleet.owners[0].stop_for_restart()
+    """Bug 1600: not because a master that has stood still has heard nobody meanwhile."""
+    fleet = start_in_format_12(start_cluster, "0.3", masters=1, owners=3)
+    *stopped, last = fleet.owners
+    for owner in stopped:
+        owner.stop_for_restart()
     shut_down(fleet.masters)
-    start_as_new(fleet.owners[:1])
+    start_as_new(stopped)
     try_as_new(fleet.masters)
+    with last.paused():  # So that no greeting awaits the master.
+        with fleet.masters[0].paused():
+            time.sleep(LONGER_THAN_MASTERS_LISTEN)
+        time.sleep(0.5)
+    time.sleep(2)
     assert upgrade_status(fleet)["fleet_format"] == 12
-    assert "o1" in complaint("poolkv", "upgrade", "finish", "--dir", fleet.dir)
+    assert last.name in complaint("poolkv", "upgrade", "finish", "--dir", fleet.dir)
 
-    fleet.owners[1].crash()
-    start_as_new(fleet.owners[1:])
-    assert contents(fleet.owners[1], PINS) == PINS
+    last.crash()
+    start_as_new([last])
+    assert contents(stopped[0], PINS) == PINS
 
 
 def without_disk(owner: Node) -> list[str]:
