@@ -6,6 +6,8 @@ import signal
 import time
 from contextlib import AbstractContextManager
 
+import pytest
+
 from harness import KIB, Cluster, Node, metric, payload, put_eventually, wait_until
 from hosts import Hosts, masters_at
 from known_bugs import known_bug, promise
@@ -143,14 +145,16 @@ def test_an_owner_with_a_bad_disk_stops_after_the_masters_have_crashed(
         bad.kill()
 
 
-@known_bug(940)
-def test_an_heir_that_has_never_reached_the_masters_stops(start_cluster: Start) -> None:
+@pytest.mark.parametrize("crashes", [False, pytest.param(True, marks=known_bug(940))])
+def test_an_heir_that_has_never_reached_the_masters_stops(
+    start_cluster: Start, crashes: bool
+) -> None:
     fleet = start_with_disks(start_cluster, "16MiB", flags="--drain-timeout 2s")
     owner = fleet.owners[0]
     put_values(fleet)
     wait_until(lambda: metric(owner, "disk_copies") == len(VALUES), "they are written")
     shut_down(fleet.masters)
-    owner.crash()
+    owner.crash() if crashes else owner.stop_for_restart()
     boot([owner])
     wait_until(lambda: "started with" in owner.log(), "it runs")
     os.kill(owner.pid, signal.SIGTERM)
@@ -159,3 +163,6 @@ def test_an_heir_that_has_never_reached_the_masters_stops(start_cluster: Start) 
             wait_until(lambda: not owner.is_running(), "it has gone", 25)
     finally:
         owner.kill()
+    boot([*fleet.masters, owner])
+    wait_until(owner.is_ready, "it has taken its values back")
+    assert contents(owner, VALUES) == VALUES
