@@ -151,7 +151,7 @@ if(POOLKV_SABOTAGE)
   list(APPEND tests UnequalDrives.ARestartBeside* UnequalDrives.OneThatAilsAgain*)
   list(APPEND safeguards count-no-bad-rows prove-after-errors prove-inherited-rows probe-after-errors
                          report-failed-reads guard-restarts await-slow-disks)
-  list(APPEND tests SeveralDrives.* BadRows.AfterAnError* BadRows.AStopReadsTheRows* BadRows.NoRemoval*
+  list(APPEND tests SeveralDrives.AnOldRowStandsIn* BadRows.AfterAnError* BadRows.AStopReadsTheRows* BadRows.NoRemoval*
                     BadRows.NoRemoval* BadRows.NoRestart* *.FormerHoldersOutwait*)
   list(APPEND safeguards mark-before-writing remember-unbroken-runs)
   list(APPEND tests LackingDrives.ANewDisk* LackingDrives.NoRunVouches*)

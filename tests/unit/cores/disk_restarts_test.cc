@@ -501,21 +501,25 @@ TEST_F(DiskRestarts, WhatAFailedSyncHasLostIsWrittenAgain) {
   MemoryDrive& drive = rig_.drive(0);
   drive.label().writer = {};
   ASSERT_TRUE(within(2s, [&] { return drive.label().writer != Incarnation{}; })) << "a sync";
-  ASSERT_TRUE(rig_.call(0, rig_.reserve(key(++last_), kSize).value()));
+  while (last_ < 32) {  // More than the probes after the errors could come upon.
+    ASSERT_TRUE(rig_.call(0, rig_.reserve(key(++last_), kSize).value()));
+  }
   rig_.pass(200ms);
-  drive.damage(drive.row_of(key(1))->value.id);
+  for (uint64_t number = 1; number <= last_; ++number) {
+    drive.damage(drive.row_of(key(number))->value.id);
+  }
   drive.set_failing(true);
   rig_.pass(1s);
   EXPECT_EQ(report().disk->state, protocol::DiskState::kFailing);
   const uint64_t written = report().disk->written_bytes;
   drive.set_failing(false);
   rig_.pass(2s);
-  EXPECT_EQ(report().disk->written_bytes, written + kSize);
+  EXPECT_EQ(report().disk->written_bytes, written + last_ * kSize);
 
   ASSERT_TRUE(goes(1) && goes(0));
   rig_.restart(0);
   ASSERT_TRUE(finishes(0));
-  EXPECT_EQ(count_readable(), 1);
+  EXPECT_EQ(count_readable(), last_);
 }
 
 TEST_F(DiskRestarts, TheDiskOfARemovedOwnerIsEmptied) {

@@ -36,7 +36,10 @@ class BadRows : public HardStops {
     rig_.drive(0).set_sync_result(DiskResult::kDone);
     rig_.pass(2s);
   }
+  // The second owner has nothing afterwards.
   void boot_first_owner() {
+    rig_.drive(1).set_unusable(true);
+    rig_.lose_pool(1);
     rig_.lose_pool(0);
     rig_.pass(3s);
   }
@@ -60,11 +63,10 @@ TEST_F(BadRows, AStopCountsOnNoDriveThatDoesNotRead) {
 TEST_F(BadRows, AfterAnErrorAStopReadsItsRowsAndWritesTheBadOnesAgain) {
   put_more(8);
   fail_a_sync();
-  lose_second_owner();
   for (uint64_t number = 1; number <= last_; ++number) {
     rig_.drive(0).damage(rig_.drive(0).row_of(key(number))->value.id);
   }
-  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
+  ASSERT_TRUE(goes(0));
   boot_first_owner();
   EXPECT_EQ(count_readable(), last_);
 }
@@ -75,8 +77,7 @@ TEST_F(BadRows, AStopReadsTheRowsThatItHasInherited) {
   rig_.restart(0, {});
   rig_.owner(0).set_scrub_rate(0);
   rig_.pass(3s);
-  lose_second_owner();
-  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
+  ASSERT_TRUE(goes(0));
   boot_first_owner();
   EXPECT_EQ(count_readable(), last_);
 }
@@ -99,10 +100,10 @@ TEST_F(BadRows, NoOtherHolderCountsOnADriveThatLosesItsWrites) {
 
 TEST_F(BadRows, AStopWaitsForNoCopyThatItCannotRead) {
   put_more(2 * kInAPool);
-  lose_second_owner();
-  rig_.restart(0, {});
-  ASSERT_TRUE(goes(0, 15s, /*is_overdue=*/true));
-  boot_first_owner();  // So all is only on the disk.
+  rig_.pass(2s);
+  rig_.end(1);
+  rig_.lose_pool(0);  // So all is only on the disk.
+  rig_.pass(5s);
   rig_.drive(0).set_failing(true);
   rig_.pass(2s);
   ASSERT_TRUE(goes(0, 20s, /*is_overdue=*/true));
@@ -118,6 +119,19 @@ TEST_F(BadRows, NoRemovalCountsOnADriveThatHasJustDied) {
   rig_.pass(2 * protocol::kRenewalInterval);
   order(protocol::Action::kRemoveOwner, 1);
   rig_.pass(15s);
+  EXPECT_NE(member(1).state, protocol::OwnerState::kRemoved);
+}
+
+TEST_F(BadRows, NoRemovalCountsOnADriveThatGivesOnlyWrongBytes) {
+  put_more(2 * kInAPool);
+  MemoryDrive& drive = rig_.drive(0);
+  drive.set_forgetful(true);
+  for (const owner::DiskRow& row : drive.rows()) {
+    drive.damage(row.value.id);
+  }
+  fail_a_sync();
+  order(protocol::Action::kRemoveOwner, 1);
+  rig_.pass(1s);
   EXPECT_NE(member(1).state, protocol::OwnerState::kRemoved);
 }
 
@@ -148,6 +162,44 @@ TEST_F(BadRows, ARestartGoesOnBesideADriveThatOnlyFailsItsSyncs) {
   rig_.drive(0).set_sync_result(DiskResult::kFailed);
   rig_.pass(15s);
   send_away(0);
+}
+
+class UnjoinedHeirs : public BadRows {
+ protected:
+  UnjoinedHeirs() { put_more(40); }
+
+  bool goes_after_restart() {
+    rig_.set_stalled(kRootGroup);
+    rig_.restart(0, {});
+    const bool has_gone = goes(0, 15s, /*is_overdue=*/true);
+    EXPECT_EQ(rig_.owner(0).report(rig_.now()).incarnation, Incarnation{});
+    rig_.set_stalled(std::nullopt);
+    return has_gone;
+  }
+};
+
+TEST_F(UnjoinedHeirs, LeaveTheirPoolToAClosedDiskThatHasItAll) {
+  send_away(0);
+  ASSERT_TRUE(goes_after_restart());
+  boot_first_owner();
+  EXPECT_EQ(count_readable(), last_);
+}
+
+TEST_F(UnjoinedHeirs, StayForABadRow) {
+  send_away(0);
+  rig_.drive(0).damage(rig_.drive(0).row_of(key(1))->value.id);
+  EXPECT_FALSE(goes_after_restart());
+}
+
+TEST_F(UnjoinedHeirs, StayForACopyThatWasNeverWritten) {
+  write_nothing_more();
+  put_more(8);
+  send_away(0);
+  EXPECT_FALSE(goes_after_restart());
+}
+
+TEST_F(UnjoinedHeirs, StayBesideADiskThatWasNotClosed) {
+  EXPECT_FALSE(goes_after_restart());
 }
 
 class BadRowsAmongFour : public BadRows {

@@ -53,6 +53,8 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   }
   if (completion.result == DiskResult::kDone) {
     is_write ? evidence_.on_written(copy) : evidence_.on_read(copy);
+  } else if (!is_write && operation.done) {
+    evidence_.on_bad_read();
   }
   if (is_write) {
     copy.row.hash = completion.hash;

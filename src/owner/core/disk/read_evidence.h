@@ -13,7 +13,9 @@ class ReadEvidence {
   void on_read(DiskCopy& row) {
     row.proven_in = round_;
     wants_probe_ = false;
+    was_latest_read_bad_ = false;
   }
+  void on_bad_read() { was_latest_read_bad_ = true; }  // It has failed, or given wrong bytes.
   void on_error() {
     round_ = std::max(round_, kAfterError);
     wants_probe_ = true;
@@ -23,6 +25,7 @@ class ReadEvidence {
 
   bool has_erred() const { return round_ != kBeforeError; }
   bool wants_probe() const { return wants_probe_; }
+  bool was_latest_read_bad() const { return was_latest_read_bad_; }
   bool proves(const DiskCopy& row) const { return row.proven_in == round_ && !wants_probe_; }
 
  private:
@@ -34,6 +37,7 @@ class ReadEvidence {
 
   Round round_ = kBeforeError;
   bool wants_probe_ = false;
+  bool was_latest_read_bad_ = false;
 };
 
 }  // namespace poolkv::owner
