@@ -8,4 +8,7 @@
 
 **A fix** would have a closing owner give receipts for its former rows. Such a receipt could not end with the record, and would need a rule of its own.
 
+**To keep a pin on its disk at a stop,** and not move it to an owner without one, was weighed by reading and not built. With one copy the pin would then be lost with a machine that goes for good, which is why a stop moves pins at all.
+With more copies it only puts the stay off: a minute later repair replaces the absent holder by an owner without a disk.
+
 **The test.** `test_an_owner_without_a_disk_powers_off_after_a_former_holder`.
