@@ -9,7 +9,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 43: masters that were equally starved passed their groups round](43-groups-go-round.md)
 - [Bug 59: in its caller's process, vLLM's reset waits for poolkv](59-reset-waits-in-the-callers-process.md)
 - [Bug 130: a client that copies can hold two thirds of a pool](130-a-second-budget.md)
-- [Bug 132: a fleet claimed another's empty disk, at an address that it had left](132-an-empty-disk-at-a-former-address.md)
 - [Bug 137: a host that takes over a running master's host name never succeeds it](137-a-host-name-moves.md)
 - [Bug 150: a worker can block its owner by punching holes in its own files](150-holes-in-mailboxes.md)
 - [Bug 671: a master that was cut off from both others never stopped](671-a-cut-off-master-never-stops.md)
@@ -18,7 +17,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
-- [Bug 1290: release 0.3 did not note where its keeper was](1290-what-0-3-did-not-note.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -154,6 +152,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 128: an owner outstays its drain timeout](128-an-owner-outstays-its-timeout.md)
 - [Bug 129: Kubernetes stops all unready owners together](129-unready-owners-go-together.md)
 - [Bug 131: a daemon exits with 1 at its start](131-exit-status-1.md)
+- [Bug 132: a fleet claimed another's empty disk, at an address that it had left](132-an-empty-disk-at-a-former-address.md)
 - [Bug 133: a successor behind a slow link never caught up](133-snapshots-behind-a-slow-link.md)
 - [Bug 134: the status did not say that founders refuse each other](134-founders-at-odds.md)
 - [Bug 135: a prompt got pages that had been rotated for a longer one](135-rotation-by-batch.md)
@@ -456,13 +455,83 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1180: a busy leader dismisses healthy mirrors](1180-busy-leader-dismisses-mirrors.md)
 - [Bug 1181: one table too many costs an owner all of its tables](1181-one-table-too-many.md)
 - [Bug 1240: the advice for a missing drive destroys sound copies](1240-advice-for-a-missing-drive.md)
+- [Bugs 1241 and 1453: a closed drive needed `poolkv reclaim-disks`](1241-a-closed-drive-needs-an-order.md)
 - [Bug 1260: rows move after the closing sync](1260-rows-move-after-the-closing-sync.md)
 - [Bug 1262: an heir's record forgets its keeper's place](1262-an-heir-forgets-its-keepers-place.md)
 - [Bug 1263: a value had one row while it changed drives](1263-one-row-while-a-value-moves.md)
 - [Bug 1270: a get gives up while its only holder restarts](1270-a-get-gives-up-on-a-reboot.md)
 - [Bug 1275: an heir whose disk opened slowly had its victims repaired](1275-repairs-of-victims-that-no-disk-had.md)
 - [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)
+- [Bug 1290: release 0.3 did not note where its keeper was](1290-what-0-3-did-not-note.md)
 - [Bug 1330: a former holder's heir disowns a value that its unread disk has](1330-a-former-holder-disowns-an-unread-row.md)
+- [Bug 1401: rows that a power cut had torn counted as copies](1401-torn-rows-count.md)
+- [Bug 1402: a read-back vouched for a row that nobody had read](1402-read-back-of-another-row.md)
+- [Bug 1403: a stop dropped its pool for a drive that read nothing](1403-stop-beside-an-unreadable-drive.md)
+- [Bug 1404: a restart let go of deleted files with last copies](1404-restart-beside-deleted-files.md)
+- [Bug 1405: `poolkv remove` and `poolkv wait` counted on a dead drive](1405-removal-counts-on-a-dead-drive.md)
+- [Bug 1406: a power cut lost values that had moved beside an opening disk](1406-moves-beside-an-opening-disk.md)
+- [Bug 1407: the return of a disk ended the last copies on the folder that had stood in for it](1407-a-mount-ends-last-copies.md)
+- [Bug 1408: after a power cut, the status's advice destroyed a sound drive](1408-advice-after-a-power-cut.md)
+- [Bug 1409: a new host under a name in use ended that owner's last copies](1409-a-used-name.md)
+- [Bug 1410: a removal and an orderly stop counted on each other's copy](1410-a-removal-and-a-stop.md)
+- [Bug 1411: a container's own boot id dropped a kept pool](1411-a-containers-own-boot-id.md)
+- [Bugs 1412 and 1413: a root of 0.3 gave last copies up](1412-1413-a-root-of-0-3.md)
+- [Bug 1414: a drive that was busy or stalled was emptied by evictions](1414-a-hiccup-empties-a-drive.md)
+- [Bug 1415: an owner counted as the holder of values that its pool could not serve](1415-a-pool-below-its-disks-values.md)
+- [Bug 1416: a backup undid a clear that the tool had acknowledged](1416-a-backup-undoes-the-tools-clear.md)
+- [Bugs 1420, 1429 and 1476: an `Interruptible` that threw mixed two values, and a nested one hid its queue's](1420-a-thrown-reservation.md)
+- [Bug 1421: a short placeholder spoiled another user's picture](1421-a-short-placeholder.md)
+- [Bug 1422: a client's hash replaced another's image in SGLang](1422-a-clients-hash-in-sglang.md)
+- [Bug 1423: SGLang saved an old encoder's image under new weights](1423-an-old-encoding-in-sglang.md)
+- [Bug 1424: two shapes of an image shared their pages in SGLang](1424-two-shapes-in-sglang.md)
+- [Bug 1425: LMCache took two speeds of a video for one](1425-two-speeds-of-a-video.md)
+- [Bug 1426: a patched LMCache was accepted, and shared with the tested one](1426-a-patched-lmcache.md)
+- [Bug 1427: a save made a prefix common to a request that lacked it](1427-a-save-makes-a-prefix-common.md)
+- [Bug 1428: a read in a late destructor used freed memory](1428-a-read-in-a-late-destructor.md)
+- [Bug 1430: a streaming session ended SGLang](1430-a-streaming-session-ends-sglang.md)
+- [Bug 1431: a vLLM 0.36 with another number ended at a failed call](1431-a-renumbered-vllm.md)
+- [Bug 1432: a crash of LMCache's server before a load ended vLLM](1432-a-crash-of-lmcache-ends-vllm.md)
+- [Bug 1433: one frame from the `operator` key ended every master](1433-one-frame-ends-every-master.md)
+- [Bug 1434: an owner believed another user's keeper](1434-another-users-keeper.md)
+- [Bug 1435: a lineup that repeated a mirror aborted an owner](1435-a-lineup-with-repeats.md)
+- [Bug 1436: a master's proposals had no bound](1436-proposals-without-bound.md)
+- [Bug 1437: links of a dropped authority outlasted the ten seconds](1437-links-outlast-their-authority.md)
+- [Bug 1442: a save that had stood in line sent all its blocks again](1442-a-save-that-stood-in-line.md)
+- [Bugs 1443 and N27: calls waited for the scheduler's ticks beside busy cores](1443-yields-and-batches.md)
+- [Bug 1444: in a busy shard with late mirrors, saves of old blocks were refused](1444-saves-of-old-blocks-in-a-busy-shard.md)
+- [Bug 1451: a drive whose first sync failed was never emptied](1451-a-drive-that-never-syncs-is-never-emptied.md)
+- [Bugs 1452 and 1454: a drive whose label lagged passed for an old copy](1452-a-lagging-label-passes-for-an-old-copy.md)
+- [Bug 1455, and the rest of 946: a new disk took copies before the root knew of it](1455-copies-before-the-first-mark.md)
+- [Bug 1456: once the index could not grow, every later sync failed](1456-index-that-cannot-grow.md)
+- [Bug 1457: a drain never ended, though another disk had every pin](1457-a-drain-beside-an-owner-without-a-disk.md)
+- [Bug 1460: owners with disks that once shared a host stayed one machine for good](1460-one-machine-for-good.md)
+- [Bug 1466: one drive was written at the limit of all](1466-one-debt-for-all-drives.md)
+- [Bug 1471: `erase-disks` refused the id that the status gave](1471-erase-disks-refuses-the-id.md)
+- [Bug 1472: the status was healthy while a host could put and delete nothing](1472-healthy-with-a-full-state-dir.md)
+- [Bug 1478: a stopped owner delayed every request's first token](1478-a-stopped-owner-delays-requests.md)
+- [Bug 1479: the connector's warnings bypassed vLLM's log](1479-warnings-bypass-vllms-log.md)
+- [Bug 1480: the model's path parted SGLang's prompts with images](1480-the-path-parts-sglangs-images.md)
+- [Bug 1481: no declaration covered a release of Transformers](1481-no-declaration-covers-transformers.md)
+- [Bug 1482: `--max-model-len` parted the tier's servers](1482-the-length-parts-the-tier.md)
+- [Bug 1483: `qualify` failed a sound build in its own environment](1483-qualify-fails-a-sound-build.md)
+- [Bug 1515: a session's branch spoiled another's chat](1515-a-sessions-branch.md)
+- [Bug 1516: a client's positions spoiled a prompt of text](1516-a-clients-positions.md)
+- [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
+- [Bug 1518: a strided PyArrow tensor was saved as other bytes](1518-an-exporter-that-ignores-flags.md)
+- [Bug 1519: an abort of a request for LMCache's statistics ended vLLM](1519-an-abort-with-statistics.md)
+- [Bug 1520: a zero as a request's transfer parameters ended vLLM](1520-a-zero-as-parameters.md)
+- [Bug 1521: a queued call that found no memory aborted its process](1521-a-queued-call-without-memory.md)
+- [Bug 1522: a reload parted servers whose layers have biases](1522-a-reload-parts-layers-with-biases.md)
+- [Bug 1530: disks of 0.2 had no guard](1530-disks-of-0-2-have-no-guard.md)
+- [Bugs 1531 and 1535: owners erased their disks for a founding that nobody had meant](1531-a-founding-erases-every-disk.md)
+- [Bugs 1532 and 1533: repairs and drains evicted beside a disk that had room](1532-repairs-evict-beside-a-disk-with-room.md)
+- [Bug 1560: a client's malformed pictures spoiled a sound one](1560-rows-moved-between-pictures.md)
+- [Bug 1561: a request asked for the chunks of another with the same id](1561-a-reused-id-in-lmcache.md)
+- [Bug 1562: an input with no tokens was in no page's hash](1562-an-input-with-no-tokens.md)
+- [Bug 1563: a client could give the salt that stood for another's arguments](1563-a-derived-salt.md)
+- [Bug 1564: a partial rollback shared under a declaration](1564-a-partial-rollback-shares.md)
+- [Bug 1565: a patch to some files that we rely on needed no qualification](1565-parts-that-were-left-out.md)
+- [Bug 1600: a master's stall passed for the silence of old daemons](1600-a-stall-passes-for-silence.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
@@ -479,6 +548,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug K14: a clear just after an upgrade missed some of an engine's processes](K14-a-clear-after-an-upgrade.md)
 - [Bug K15: a call missed the cancellation of the task that it was handed to](K15-a-call-that-misses-its-cancellation.md)
 - [Bug K16: values that end in their own CRC32C share one checksum](K16-values-that-share-a-checksum.md)
+- [Bug K17: `poolkv reclaim-disks` on a backup brought deleted values back](K17-reclaim-disks-on-a-backup.md)
 - [Bug K18: a save counted on a load that began before it](K18-a-save-joins-a-load.md)
 - [K19: owners cannot vouch for a master's disk](K19-owners-cannot-vouch-for-a-disk.md)
 - [Bug K20: a stalled LMCache server held a request without limit](K20-a-stalled-lmcache-server.md)
@@ -494,6 +564,10 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug K53: the status called groups lost that were not](K53-groups-falsely-called-lost.md)
 - [Bug K55: `kept-storm` could end without a verdict](K55-a-storm-without-a-verdict.md)
 - [Bug K60: a rotten copy stayed on a disk](K60-a-slow-scrub.md)
+- [Bug N1: `--fresh` dropped a kept pool with its last copies](N1-fresh-drops-a-kept-pool.md)
+- [Bug N19: a disk that was smaller than its pool bounded what its owner held](N19-a-small-disk-bounds-its-pool.md)
+- [Bug N6: `erase-disks` left the values' bytes on the disk](N6-erased-disks-keep-their-bytes.md)
+- [N8: relays waited for each other in a circle](N8-relays-in-a-circle.md)
 - [A passing failure of DNS ends an owner for good](advertise-and-dns.md)
 - [A burst of tiny pulls failed healthy links](burst-of-tiny-pulls.md)
 - [`under_replicated` counted copies](copies-counted-as-values.md)
@@ -504,6 +578,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [A call with 200,000 keys overran its timeout](long-batch-overruns-its-timeout.md)
 - [A handover failed if one frame was lost](lost-handover.md)
 - [Three snippets of the manual failed as printed](manual-three-snippets.md)
+- [N11: a stop waited for a copy that it could not save](n11-stay-that-saves-nothing.md)
 - [An order that has worked reports a failure](order-reports-failure.md)
 - [A passing read error cost a master its disk](read-error-taken-for-damage.md)
 - [A second reset gave out incarnations again](reset-reuses-incarnations.md)
