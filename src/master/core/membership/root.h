@@ -22,7 +22,7 @@ class Root : public consensus::StateMachine {
       : context_(context), fresh_secret_(fresh_secret) {}
 
   std::optional<Term> leading_term() const;
-  bool is_backed_up() const { return leader_ && leader_->proposals.is_backed_up(); }
+  bool has_room_for_requests() const { return !leader_ || !leader_->proposals.is_backed_up(); }
   protocol::OwnerStatus status_of(const protocol::Member& member, Time now) const;
   std::vector<protocol::NamespaceStatus> namespaces() const;  // Without their usage.
   bool is_finishing_upgrade() const;                          // If so, no node may go back.
