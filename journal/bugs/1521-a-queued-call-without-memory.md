@@ -6,7 +6,7 @@
 
 **The cause.** Nothing caught `std::bad_alloc` on the queue's threads, or on those that help to copy.
 
-**The fix.** The call keeps its lack of memory as its result. A helper leaves its task unfinished, as at a timeout. The queue reserves its list of completed calls as they are posted.
+**The fix.** The call keeps its lack of memory as its result. A copying thread leaves its task unfinished, as at a timeout. The queue reserves its list of completed calls as they are posted.
 
 A process that cannot have even a few bytes can still end in the connection's own thread, or as a thread is started.
 

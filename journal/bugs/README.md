@@ -11,12 +11,17 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 130: a client that copies can hold two thirds of a pool](130-a-second-budget.md)
 - [Bug 137: a host that takes over a running master's host name never succeeds it](137-a-host-name-moves.md)
 - [Bug 150: a worker can block its owner by punching holes in its own files](150-holes-in-mailboxes.md)
+- [Bug 610: a request that had waited for room was never run after its load](610-a-loaded-request-is-skipped.md)
 - [Bug 671: a master that was cut off from both others never stopped](671-a-cut-off-master-never-stops.md)
 - [Bug 684: a host with a bad disk did not power off without masters](684-a-bad-disk-keeps-its-host-on.md)
+- [Bug 704: a drain evicted from full disks beside an empty one](704-drains-ignore-disks.md)
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
+- [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)
+- [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
+- [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
 - [Bug K34: a long batch outlasts a short timeout](K34-a-long-batch-outlasts-its-timeout.md)
@@ -281,7 +286,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 583: a refused `up` deletes credentials](583-up-beside-moved-disks.md)
 - [Bug 600: a full disk evicted values within their quota first](600-a-disk-evicts-within-a-quota.md)
 - [Bug 601: a full disk evicted values while cleared room lay unused](601-a-disk-evicts-beside-cleared-room.md)
-- [Bug 610: a request that had waited for room was never run after its load](610-a-loaded-request-is-skipped.md)
 - [Bug 611: the owner hung up on a client with few calls in flight](611-few-calls-are-hung-up-on.md)
 - [Bug 612: a twin beyond a save's first window outlasted its patience](612-a-twin-in-a-later-window.md)
 - [Bug 613: Python's `get` verified a hit of any size, whatever its timeout](613-pythons-get-had-no-deadline.md)
@@ -320,7 +324,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 701: to fit a large value, a disk evicted values within their quota](701-a-stretch-ignores-quotas.md)
 - [Bug 702: a full disk that awaited `reclaim-disks` wrote no new pin](702-a-second-power-cut.md)
 - [Bug 703: a power cut just after a move lost old pins](703-a-power-cut-after-a-move.md)
-- [Bug 704: a drain evicted from full disks beside an empty one](704-drains-ignore-disks.md)
 - [Bug 705: a backup of a stopped fleet elected on one owner's word](705-a-cold-backup-needs-one-owner.md)
 - [Bug 706: of five hosts that were powered off in turn, the third never went](706-hosts-in-turn-stall-at-the-third.md)
 - [Bug 707: a plain restart told of thousands of bad copies](707-evictions-told-as-bad-copies.md)
@@ -461,7 +464,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1263: a value had one row while it changed drives](1263-one-row-while-a-value-moves.md)
 - [Bug 1270: a get gives up while its only holder restarts](1270-a-get-gives-up-on-a-reboot.md)
 - [Bug 1275: an heir whose disk opened slowly had its victims repaired](1275-repairs-of-victims-that-no-disk-had.md)
-- [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)
 - [Bug 1290: release 0.3 did not note where its keeper was](1290-what-0-3-did-not-note.md)
 - [Bug 1330: a former holder's heir disowns a value that its unread disk has](1330-a-former-holder-disowns-an-unread-row.md)
 - [Bug 1401: rows that a power cut had torn counted as copies](1401-torn-rows-count.md)
@@ -516,7 +518,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1483: `qualify` failed a sound build in its own environment](1483-qualify-fails-a-sound-build.md)
 - [Bug 1515: a session's branch spoiled another's chat](1515-a-sessions-branch.md)
 - [Bug 1516: a client's positions spoiled a prompt of text](1516-a-clients-positions.md)
-- [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
 - [Bug 1518: a strided PyArrow tensor was saved as other bytes](1518-an-exporter-that-ignores-flags.md)
 - [Bug 1519: an abort of a request for LMCache's statistics ended vLLM](1519-an-abort-with-statistics.md)
 - [Bug 1520: a zero as a request's transfer parameters ended vLLM](1520-a-zero-as-parameters.md)
@@ -533,7 +534,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1565: a patch to some files that we rely on needed no qualification](1565-parts-that-were-left-out.md)
 - [Bug 1600: a master's stall passed for the silence of old daemons](1600-a-stall-passes-for-silence.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
-- [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
 - [Bug K4: a kill during a slide lost the copy, and a deleted socket the pool](K4-a-kill-during-a-slide.md)
 - [Bug K5: pins that lay in one tier only](K5-pins-in-one-tier.md)

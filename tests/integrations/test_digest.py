@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 
+from known_bugs import known_bug, promise
 from poolkv.integrations import _checksum, _digest
 from poolkv.integrations._digest import Weights, digest, watch_packing
 
@@ -127,6 +128,16 @@ def test_it_covers_a_layers_own_copies(name):
     stale = digest_model(model)
     getattr(layer, name).fill_(1)
     assert digest_model(model) != stale
+
+
+@known_bug(1517)
+def test_it_covers_a_copy_whatever_its_name():
+    model, layer = model_of(1)
+    layer._correction_bias_dtype_cache = torch.zeros(2)
+    stale = digest_model(model)
+    layer._correction_bias_dtype_cache.fill_(1)
+    with promise():
+        assert digest_model(model) != stale
 
 
 def test_the_order_in_which_a_reload_registers_parameters_does_not_count():

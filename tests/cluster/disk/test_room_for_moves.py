@@ -4,7 +4,8 @@ import threading
 
 from disk_shim import DiskShim
 
-from harness import KIB, MIB, metric, payload, put_eventually, wait_until
+from harness import KIB, MIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, contents, put_on_disks, shut_down, start_with_disks
 
 
@@ -46,3 +47,61 @@ def test_a_disk_with_values_beyond_its_pool_counts_for_none(start_cluster: Start
     assert "larger than this owner's pool" in shrunk.log()
     other.kill()
     assert contents(reader, values) == values
+
+
+def fill(owner: Node, name: str, count: int) -> dict[str, bytes]:
+    values = {f"{name} {number}": payload(f"{name} {number}", 256 * KIB) for number in range(count)}
+    with owner.connect() as store:
+        for key, value in values.items():
+            put_eventually(store, key, value)
+    return values
+
+
+def evictions(owners: list[Node]) -> float:
+    return sum(metric(owner, "evictions_total") for owner in owners)
+
+
+def start_with_one_empty(start_cluster: Start, owners: int, replicas: int) -> Cluster:
+    """The last owner has room for all that any other holds, and those are full."""
+    fleet = start_cluster(masters=1, owners=owners, replicas=replicas, pool_mib=8)
+    *full, empty = fleet.owners
+    empty.kill()
+    fleet.tool("remove", "--force", empty.name)
+    for owner in full:
+        fill(owner, owner.name, 40)
+    empty.restart(empty.argv_with("--pool", "64MiB"))
+    fleet.tool("wait", empty.name)
+    return fleet
+
+
+@known_bug("K2")
+def test_what_one_disk_skips_stays_on_the_other(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "256MiB")
+    sound, limited = fleet.owners
+    limited.restart([*limited.argv, "--disk-write-limit", "1B"])
+    fleet.tool("wait", limited.name)
+    values = fill(sound, "key", 160)
+    with promise():
+        assert contents(sound, values) == values
+
+
+@known_bug(1276)
+def test_a_drain_outwaits_a_long_stall_of_the_only_room(start_cluster: Start) -> None:
+    leaver, full, empty = (fleet := start_with_one_empty(start_cluster, 3, replicas=1)).owners
+    before = evictions([full])
+    with empty.paused():
+        run("poolkv", "drain", leaver.name, "--timeout", "10s", "--dir", fleet.dir)
+    with promise():
+        assert evictions([full]) == before
+
+
+@known_bug(704)
+def test_a_repair_in_a_large_fleet_finds_the_only_room(start_cluster: Start) -> None:
+    fleet = start_with_one_empty(start_cluster, 16, replicas=2)
+    dead, *others = fleet.owners
+    before = evictions(others)
+    dead.kill()
+    fleet.tool("remove", "--force", dead.name)
+    fleet.tool("wait")
+    with promise():
+        assert evictions(others) == before

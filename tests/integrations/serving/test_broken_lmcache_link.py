@@ -12,6 +12,7 @@ import pytest
 
 from engines import PATIENT, documented_config, lmcache_server
 from harness import wait_until
+from known_bugs import known_bug, promise
 from random_model import prompt, write_model
 from vllm_servers import REQUEST_PATIENCE, on_lmcache, serving
 
@@ -41,9 +42,13 @@ class Link(socketserver.ThreadingTCPServer):
                 (server if source is client else client).sendall(data)
 
 
-def test_a_request_that_waited_for_room_runs_after_its_load(cluster, tmp_path):
+SMALL, CONTROL, LARGE = prompt("small", 300), prompt("control", 1100), prompt(1100, 1100)
+
+
+@pytest.fixture(scope="module")
+def server(cluster, tmp_path_factory):
+    """It has given up that load."""
     with ExitStack() as stack:
-        clients = stack.enter_context(ThreadPoolExecutor())
         adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
         link = stack.enter_context(Link(stack.enter_context(lmcache_server(adapter))))
         stack.callback(link.shutdown)
@@ -51,18 +56,30 @@ def test_a_request_that_waited_for_room_runs_after_its_load(cluster, tmp_path):
         transfer = json.loads(text)
         transfer["kv_connector_extra_config"]["lmcache.mp.mp_transfer_mode"] = "lmcache_driven"
         flags = [*PAGES, flag, json.dumps(transfer)]
-        (server,) = stack.enter_context(serving(write_model(tmp_path), flags))
-        small, control, large = prompt("small", 300), prompt("control", 1100), prompt(1100, 1100)
-        for tokens in (small, control, large):
+        (server,) = stack.enter_context(
+            serving(write_model(tmp_path_factory.mktemp("model")), flags)
+        )
+        for tokens in (SMALL, CONTROL, LARGE):
             server.complete(tokens)
             server.finish_saves_and_forget()
-        server.complete(small, request_id=MARK)
+        server.complete(SMALL, request_id=MARK)
         assert "a load has stalled" in server.log()  # 8 of the 59 pages stay held.
-        assert server.complete(control).cached_tokens == 1024  # It had room at once.
+        yield server
 
+
+def test_a_request_that_waited_for_room_runs_after_its_load(server):
+    assert server.complete(CONTROL).cached_tokens == 1024  # It had room at once.
+    with ThreadPoolExecutor() as clients:
         busy = clients.submit(server.complete, prompt("busy", 700), 400)
         wait_until(lambda: server.metric("kv_cache_usage_perc") > 0.5, "too few pages are free")
-        waiting = clients.submit(server.complete, large)
+        waiting = clients.submit(server.complete, LARGE)
         wait_until(lambda: server.metric("num_requests_waiting"), "the hit waits for room")
         busy.result(REQUEST_PATIENCE)
         assert waiting.result(REQUEST_PATIENCE).cached_tokens == 1024
+
+
+@known_bug(610)
+def test_the_pages_of_a_load_whose_connection_broke_come_back(server):
+    server.forget()
+    with promise():
+        wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held", 3)
