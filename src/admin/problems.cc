@@ -324,6 +324,13 @@ std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
   if (under_replicated > 0) {
     found.push_back(fmt::format("{} values are short of copies", under_replicated));
   }
+  // A fleet of 0.4 may be healthy in such a format.
+  if (!found.empty() && format != Format{} && format < kOldestPeerFormat) {
+    found.insert(found.begin(),
+                 fmt::format("the fleet's format is {}. If any daemon is of this release, it does "
+                             "not serve that, and this comes before any advice below. {}",
+                             raw(format), kWayUpFromOlderFormat));
+  }
   return found;
 }
 

@@ -65,6 +65,7 @@ struct FleetStatus {
   std::vector<protocol::RollCall> roll_calls;
   Fork fork;
   protocol::FleetId fleet{};       // Zero until the root has first had a leader.
+  Format format{};                 // The newest that any master has.
   bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
   uint64_t values = 0;             // These five leave the leaderless shards out.
   uint64_t under_replicated = 0;

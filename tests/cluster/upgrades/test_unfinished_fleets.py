@@ -120,6 +120,7 @@ def test_the_masters_rise_once_the_last_old_owner_has_stopped(start_cluster: Sta
         time.sleep(0.5)
     time.sleep(2)
     assert upgrade_status(fleet)["fleet_format"] == 12
+    assert WAY_UP in fleet.status()["problems"][0]  # Bug 1601.
     assert last.name in complaint("poolkv", "upgrade", "finish", "--dir", fleet.dir)
 
     last.crash()
