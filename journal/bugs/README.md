@@ -533,6 +533,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1564: a partial rollback shared under a declaration](1564-a-partial-rollback-shares.md)
 - [Bug 1565: a patch to some files that we rely on needed no qualification](1565-parts-that-were-left-out.md)
 - [Bug 1600: a master's stall passed for the silence of old daemons](1600-a-stall-passes-for-silence.md)
+- [Bug 1601: the status did not say that old daemons held the way up](1601-the-status-hides-the-format.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
 - [Bug K4: a kill during a slide lost the copy, and a deleted socket the pool](K4-a-kill-during-a-slide.md)

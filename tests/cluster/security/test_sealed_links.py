@@ -257,6 +257,15 @@ def test_a_host_that_is_full_of_pins_reads_a_hot_value(start_cluster: Start) -> 
 def test_a_host_that_is_full_of_pins_restores_a_hot_prefix(start_cluster: Start) -> None:
     cluster, values = fill_with_pins(start_cluster)
     store = cluster.connect(0)
+
+    def finds_its_links() -> bool:
+        """The owner has just started. Without a link to lend, a block needs room in the pool."""
+        counter = 'indirect_reads_total{reason="no_link"}'
+        before = metric(cluster.owners[0], counter)
+        store.restore_into(list(values), [bytearray(2 * MIB) for _ in values], timeout=PATIENCE)
+        return metric(cluster.owners[0], counter) == before
+
+    wait_until(finds_its_links, "the owner has links to the other holders")
     for _ in range(5):
         buffers = [bytearray(2 * MIB) for _ in values]
         assert store.restore_into(list(values), buffers, timeout=PATIENCE) == [2 * MIB] * len(
