@@ -104,31 +104,29 @@ def variables_read_by_layers() -> frozenset[str]:
     )
 
 
-def _digest_code() -> dict[str, str]:
-    return digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
-
-
 def build_facts() -> dict[str, object]:
-    return {**_digest_code(), "versions": {"sglang": sglang.__version__}}
+    code = digest_code("sglang", GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
+    return {**code, "versions": {"sglang": sglang.__version__}}
 
 
 def server_facts() -> dict[str, object]:
     in_keys = {name: each for name, each in arguments().items() if name not in _NOT_IN_KEYS}
-    code = _digest_code()
+    build = build_facts()
+    packages = build.keys() - {"versions"}
     read = unjudged("sglang", variables_read_by_layers())
     variables = {
         name: each
         for name, each in os.environ.items()
         if not _VARIABLES_NOT_IN_KEYS.search(name)
         if hasattr(envs, name) or UNLISTED_VARIABLES.match(name) or name in read
-        if hasattr(envs, name) or not name.startswith("SGLANG_") or may_be_read(name, code)
+        if hasattr(envs, name) or not name.startswith("SGLANG_") or may_be_read(name, packages)
     }
     # Hardware decides what a dtype such as fp8 means.
     device = torch.accelerator.current_accelerator(check_available=True)
     hardware = device and torch.get_device_module(device).get_device_name()
     return {
         "epoch": KEY_EPOCH,
-        "build": name_of_build(build_facts()),
+        "build": name_of_build(build),
         "arguments": in_keys,
         "variables": variables,
         "hardware": hardware,
