@@ -14,6 +14,8 @@
 
 **Fix.** Such a disk keeps the pins and the newest values. An older one that is in memory gives up only its row. Pins are still refused beyond the disk, and unpinned puts no longer are.
 
+At first a value counted as new whenever its shard asked whether it was synced. Such values displaced each other before any sync, so an heir never got ready. One of 600 seeds of the simulator showed that, and `KeepsNoFormerHolderWaiting` holds it.
+
 **Cost.** If such an owner holds more than its disk can, its stop needs the masters. It leaves the rest to the other holders' disks, or else evicts it.
 
 **Tests.** `test_a_small_disk_evicts_nothing_that_a_large_one_has`, as in 0.3; `ADiskSmallerThanItsPool.EvictsNothingThatThePoolCouldHold`, which catches `bound-no-pool`; `HardStopsOnSmallDisks.EvictOnlyWhatTheyCannotWrite`.

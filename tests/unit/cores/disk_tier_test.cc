@@ -681,6 +681,15 @@ TEST_F(ADiskSmallerThanItsPool, RefusesPinsThatItCouldNotWrite) {
   EXPECT_EQ(put(last_), Outcome::kApplied) << "the pool still has room";
 }
 
+TEST_F(ADiskSmallerThanItsPool, KeepsNoFormerHolderWaiting) {
+  put_more(kFit * 7 / 4);
+  rig_.drive(0) = MemoryDrive(kFit / 4 * kSize);
+  rig_.restart(0);
+  rig_.pass(30s);
+  EXPECT_TRUE(rig_.owner(0).is_ready(rig_.now()));
+  EXPECT_EQ(count_readable(), last_);
+}
+
 // Bug N19.
 TEST_F(ADiskSmallerThanItsPool, EvictsNothingThatThePoolCouldHold) {
   ASSERT_EQ(put(++last_, /*pin=*/true), Outcome::kApplied);
