@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 
 #include "base/bytes.h"
 
@@ -10,6 +11,15 @@ namespace poolkv::transfer {
 
 // The cipher's key, and then a mask. A message's nonce is that mask XOR its number.
 using SealKey = std::array<std::byte, 32>;
+
+// How a key is kept. Memory that is merely freed would still have it.
+struct HeldKey : SealKey {
+  HeldKey() : SealKey{} {}
+  HeldKey(const SealKey& key) : SealKey(key) {}  // NOLINT(google-explicit-constructor)
+  HeldKey(const HeldKey&) = default;
+  HeldKey& operator=(const HeldKey&) = default;
+  ~HeldKey() { explicit_bzero(data(), size()); }
+};
 
 inline constexpr size_t kSealTagBytes = 16;
 

@@ -21,7 +21,7 @@ class RecordWriter {
   size_t sent(size_t count);
 
  private:
-  SealKey key_;
+  HeldKey key_;
   uint64_t records_ = 0;
   Bytes record_;
   size_t sent_ = 0;
@@ -44,7 +44,7 @@ class RecordReader {
   std::optional<size_t> next_size() const;
   bool open_next();
 
-  SealKey key_;
+  HeldKey key_;
   uint64_t records_ = 0;
   Bytes buffer_;  // Made at the first read, since most dialers read no record.
   ByteSpan opened_;

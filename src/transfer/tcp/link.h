@@ -29,6 +29,12 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   bool has_stalled() const { return has_stalled_; }
   // Then it says nothing against the peer, and whoever has lost a note will send it again.
   bool is_only_stranded(const Paths& paths) const { return has_stalled_ && paths.has_one_up(); }
+  // An encrypted link is due for a successor at a random age, so that a fleet's links do not end
+  // together. Once it is overdue, it must be given no more work even if it has none.
+  bool is_due_for_successor(Time now) const { return is_encrypted_ && now >= successor_due_; }
+  bool is_overdue(Time now) const {
+    return is_encrypted_ && now >= made_at_ + context_.options.link_lifetime * 19 / 20;
+  }
   void check_path(Time now);  // For the PathWatch. It closes a link whose path has died.
 
  protected:
@@ -111,6 +117,9 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   const net::Admission admission_;
   std::atomic<bool> has_lapsed_ = false;
+  const Time made_at_ = Clock::now();
+  Time successor_due_ = Time::max();
+  std::atomic<bool> is_encrypted_ = false;
   std::shared_ptr<Path> path_;  // Null if it was accepted.
   std::atomic<bool> is_watched_ = false;
   std::atomic<bool> has_stalled_ = false;

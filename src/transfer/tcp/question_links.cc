@@ -14,7 +14,7 @@ void QuestionLinks::ask(const Peer& mirror, ByteSpan question) {
   POOLKV_CHECK(question.size() <= kMaxQuestionBytes);
   const std::lock_guard lock(mutex_);
   std::shared_ptr<AskingLink>& link = asking_[mirror.incarnation];
-  const bool is_new = needs_new_link(mirror, link.get());
+  const bool is_new = needs_new_link(mirror, link);
   if (is_new) {
     const std::shared_ptr<Paths> paths = context_.paths_to(mirror);
     link = std::make_shared<AskingLink>(context_, mirror,
@@ -26,9 +26,13 @@ void QuestionLinks::ask(const Peer& mirror, ByteSpan question) {
   }
 }
 
-// It retires one whose path other links have found to be down.
-bool QuestionLinks::needs_new_link(const Peer& mirror, AskingLink* link) {
+// It parts with one that is old, and retires one whose path other links have found to be down.
+bool QuestionLinks::needs_new_link(const Peer& mirror, const std::shared_ptr<AskingLink>& link) {
   if (link == nullptr || link->has_closed()) {
+    return true;
+  }
+  if (const Time now = Clock::now(); link->is_due_for_successor(now)) {
+    parting_.emplace_back(link, now + context_.options.lease);
     return true;
   }
   const bool has_better = link->path().is_down() && context_.paths_to(mirror)->has_one_up();
@@ -61,6 +65,12 @@ void QuestionLinks::sweep(Time now) {
   };
   const std::lock_guard lock(mutex_);
   absl::erase_if(asking_, [&](const auto& entry) { return is_over(entry.second); });
+  std::erase_if(parting_, [&](const auto& entry) {
+    if (now >= entry.second) {
+      entry.first->retire();
+    }
+    return is_over(entry.first);
+  });
   std::erase_if(answering_, is_over);
 }
 

@@ -18,12 +18,14 @@ class QuestionLinks {
   void sweep(Time now);
 
  private:
-  bool needs_new_link(const Peer& mirror, AskingLink* link);
+  bool needs_new_link(const Peer& mirror, const std::shared_ptr<AskingLink>& link);
 
   Context& context_;
 
   std::mutex mutex_;
   absl::flat_hash_map<Incarnation, std::shared_ptr<AskingLink>> asking_;
+  // Old links, which await their last answers until then.
+  std::vector<std::pair<std::shared_ptr<AskingLink>, Time>> parting_;
   std::vector<std::shared_ptr<AskingLink>> to_flush_;
   std::vector<std::shared_ptr<AnsweringLink>> answering_;
 };

@@ -78,7 +78,7 @@ class ReplyStream {
   bool start_reply(const Reply& reply, Receiver& receiver);
 
   FrameMac mac_;
-  std::optional<SealKey> seal_key_;
+  std::optional<HeldKey> seal_key_;
   ReplyReader reader_;
   ChunkBuffer buffer_;
   AskId chunk_ask_{};

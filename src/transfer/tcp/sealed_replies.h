@@ -32,9 +32,9 @@ class SealedReplies {
 
  private:
   FrameMac mac_;
-  SealKey secret_;
+  HeldKey secret_;
   protocol::LoanId loan_{};  // The latest chunk's, with its key and its nonce.
-  SealKey key_;
+  HeldKey key_;
   uint64_t number_ = 0;
   ChunkBuffer buffer_;
   size_t begin_ = 0;

@@ -10,6 +10,9 @@ constexpr Duration kKeepFirstLinks = 10min;
 constexpr Duration kKeepStripes = 30s;
 constexpr uint64_t kSweepsRemembered = 32;
 
+// A note that is older than this when its link fails has arrived, or no longer matters.
+constexpr Duration kNoteLifetime = 10s;
+
 // A pull waits this part of its patience before the ping, and the rest for the answer.
 constexpr int kPartBeforePing = 5;
 
@@ -46,6 +49,17 @@ void Source::remove(const PullLink& link) {
   pinged_at_ = {};  // The ping may have gone with it.
 }
 
+void Source::part_with(const std::shared_ptr<PullLink>& link, Time now) {
+  link->parted_at = now;
+  parting().push_back(link);
+  std::erase(lane(link->lane()), link);
+}
+
+bool Source::had_notes_on(const PullLink& link, Time now) const {
+  return now - link.last_note < kNoteLifetime &&
+         std::ranges::count(links(), &link, &std::shared_ptr<PullLink>::get) > 0;
+}
+
 bool Source::has_links() const {
   return !lent.empty() || !std::ranges::all_of(lanes_, &PullLinks::empty);
 }
@@ -80,17 +94,24 @@ bool Source::is_silent(Duration patience) const {
   return silence_ - round_trip_ > patience - patience / kPartBeforePing && awaits_pong();
 }
 
-void Source::sweep(Time now) {
+void Source::sweep(Time now, Duration lease) {
   bytes_asked_lately -= bytes_asked_lately / kSweepsRemembered;
   for (const auto& link : lent) {
     link->wake_if_due(now);
   }
+  for (const auto& link : links()) {
+    link->wake_if_due(now);
+    link->retire_if_clogged();
+  }
+  std::erase_if(parting(), [&](const auto& link) {
+    const bool is_through = link->bytes_awaited() == 0 && now - link->parted_at > lease;
+    if (is_through) {
+      link->retire();
+    }
+    return is_through;
+  });
   for (size_t lane = 0; lane < kLanes; ++lane) {
     PullLinks& links = lanes_[lane];
-    for (const auto& link : links) {
-      link->wake_if_due(now);
-      link->retire_if_clogged();
-    }
     const size_t kept = bring_standing_to_front(static_cast<Urgency>(lane));
     while (!links.empty() && links.back()->bytes_awaited() == 0 &&
            (links.size() > kept ? now - links.back()->last_used() > kKeepStripes

@@ -23,7 +23,11 @@ class Source {
   // A lane's first link is kept for long, as is one on each of its standing paths. The others are
   // its stripes.
   PullLinks& lane(Urgency urgency) { return lanes_[raw(urgency)]; }
-  auto links() const { return std::views::join(lanes_); }
+  auto links() const { return std::views::join(lanes_); }  // The parting ones too.
+  // Takes an old link out of its lane. It ends once the pulls and notes that it has are through.
+  void part_with(const std::shared_ptr<PullLink>& link, Time now);
+  // Whether notes may have gone missing with this link, which has closed.
+  bool had_notes_on(const PullLink& link, Time now) const;
   size_t links_on(const Path& path, Urgency urgency) const;  // The lent ones too.
   // Of two links that are otherwise as good, the lower goes first. Standing paths take turns.
   size_t turn_of(const PullLink& link) const;
@@ -41,8 +45,9 @@ class Source {
   bool is_silent(Duration patience) const;
   bool is_slow(Duration patience) const { return trickled_ > patience; }
 
-  // Wakes the links with a deadline past, and retires those that are clogged or long idle.
-  void sweep(Time now);
+  // Wakes the links with a deadline past, and retires those that are clogged, long idle, or have
+  // parted more than a transfer's `lease` ago.
+  void sweep(Time now, Duration lease);
 
   void note_asked(uint64_t bytes);
 
@@ -50,7 +55,6 @@ class Source {
   size_t standing = 1;       // How many of a lane's paths, in its own order, always have a link.
   PullLinks lent;            // They are in no lane meanwhile.
   size_t links_lacking = 0;  // When some were last set aside.
-  Time last_note{};
   uint64_t bytes_asked_lately = 0;  // Each sweep forgets a part.
 
  private:
@@ -60,13 +64,14 @@ class Source {
     uint64_t bytes_from_all = 0;
   };
 
+  PullLinks& parting() { return lanes_.back(); }
   size_t bring_standing_to_front(Urgency urgency);
   void measure_silence(Duration counted);
   void measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted);
   bool awaits_pong() const { return pinged_at_ > last_heard(); }
 
   const Peer peer_;
-  std::array<PullLinks, kLanes> lanes_;
+  std::array<PullLinks, kLanes + 1> lanes_;  // The last has the links that are parting.
   uint64_t bytes_asked_ = 0;
   Time pinged_at_{};
   Time measured_at_{};

@@ -34,6 +34,7 @@ class Sources {
  private:
   std::shared_ptr<PullLink> add_link(Source& source, Urgency lane, Path& path);
   void add_stripe(Source& source, Urgency lane, PullLinks& to_flush);
+  void renew_links(Source& source, Urgency lane, Time now, size_t& dials, PullLinks& to_flush);
   void tend_paths(Source& source, Urgency lane, Time now, size_t& dials, PullLinks& to_flush);
   void test_cards(const Source& source, Time now, PullLinks& to_flush);
 

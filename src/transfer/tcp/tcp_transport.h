@@ -47,6 +47,8 @@ struct TcpOptions {
   bool seal = true;
   // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
   Duration lease = 10s;
+  // The dialer replaces an encrypted link before it is this old, which erases its keys.
+  Duration link_lifetime = 1h;
   // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every
   // burst as if the link were new: see journal/congestion-control.md.
   std::string congestion_control = "cubic";
