@@ -1,4 +1,5 @@
-// An owner's disk: the headers of its index, and the rows.
+// An owner's disk: the headers of its index, and the rows with their tails.
+#include "base/format_mark.h"
 #include "input.h"
 #include "owner/disk/index_format.h"
 #include "owner/disk/value_io.h"
@@ -9,11 +10,15 @@ namespace {
 using owner::kDiskPageBytes;
 
 constexpr uint32_t kPages = 300;
+constexpr uint64_t kLabel = 1;
 
 void try_headers(Input& input) {
   Bytes both;
   for (size_t copy = 0; copy < owner::kHeaderCopies; ++copy) {
-    Bytes header = encode_header(input.make<owner::IndexHeader>());
+    const auto made = input.make<owner::IndexHeader>();
+    const bool fits = sizeof(owner::HeaderSeal) + encode_marked(made, kNewestFormat).size() <=
+                      owner::kHeaderBytes;
+    Bytes header = fits ? encode_header(made) : Bytes();
     if (input.byte() >= 128) {
       input.damage(header);
     }
@@ -38,30 +43,59 @@ void load(const owner::DiskRow& row) {
   }
 }
 
-void try_row(Input& input) {
+// Mostly with the size of its runs, and with as many tails as those take.
+owner::IndexRow any_row(Input& input) {
   owner::DiskRow row{.value = input.make<protocol::Value>()};
-  for (const owner::PageRun run : input.make<std::vector<owner::PageRun>>()) {
-    row.runs.push_back(run);
-    row.value.size += run.count * kDiskPageBytes;
-  }
-  row.value.size -= input.byte();
-  row.tails.resize(owner::tails_for(row.runs.size()));
-  const owner::RowBytes whole = owner::encode_row({1, row}, 1);
-  owner::RowBytes bytes = whole;
-  if (input.byte() >= 192) {
-    input.damage(bytes);
-  }
-  if (const auto decoded = owner::decode_row(bytes, row.id, 1)) {
-    POOLKV_CHECK(bytes == whole);
-    const auto is_within = [](owner::PageRun run) {
-      return uint64_t{run.first} + run.count <= kPages;
-    };
-    // As the index does, before it believes a row.
-    if (decoded->row.is_whole() && std::ranges::all_of(decoded->row.runs, is_within)) {
-      load(decoded->row);
+  for (int lists = input.byte() % 8; lists >= 0; --lists) {
+    for (const owner::PageRun run : input.make<std::vector<owner::PageRun>>()) {
+      row.runs.push_back(run);
+      row.value.size += run.count * kDiskPageBytes;
     }
   }
-  POOLKV_CHECK(!owner::decode_tail(bytes, row.id, 1));
+  row.value.size -= input.byte();
+  const uint32_t first_tail = 1 + input.byte();
+  for (uint32_t place = 0; place < owner::tails_for(row.runs.size()); ++place) {
+    row.tails.push_back(owner::DiskRowId{first_tail + place});
+  }
+  return {1, row};
+}
+
+owner::RowBytes maybe_damaged(owner::RowBytes bytes, Input& input) {
+  if (input.byte() >= 224) {
+    input.damage(bytes);
+  }
+  return bytes;
+}
+
+owner::Tails read_tails(const owner::IndexRow& written, Input& input) {
+  owner::Tails tails;
+  for (size_t place = 0; place < written.row.tails.size(); ++place) {
+    const owner::DiskRowId id = written.row.tails[place];
+    const owner::RowBytes whole = owner::encode_tail(written, place, kLabel);
+    const owner::RowBytes bytes = maybe_damaged(whole, input);
+    const auto tail = owner::decode_tail(bytes, id, kLabel);
+    POOLKV_CHECK(tail.has_value() == (bytes == whole) && !owner::decode_row(bytes, id, kLabel));
+    if (tail) {
+      tails[{tail->row, tail->sequence, tail->place}] = {id, *tail};
+    }
+  }
+  return tails;
+}
+
+void try_row(Input& input) {
+  const owner::IndexRow written = any_row(input);
+  const owner::RowBytes whole = owner::encode_row(written, kLabel);
+  const owner::RowBytes bytes = maybe_damaged(whole, input);
+  const auto decoded = owner::decode_row(bytes, written.row.id, kLabel);
+  POOLKV_CHECK(decoded.has_value() == (bytes == whole) &&
+               !owner::decode_tail(bytes, written.row.id, kLabel));
+  if (decoded) {
+    std::vector rows{*decoded};
+    join_tails(rows, read_tails(written, input));
+    if (is_usable(rows.front().row, kPages)) {
+      load(rows.front().row);
+    }
+  }
 }
 
 }  // namespace

@@ -188,13 +188,17 @@ Result<> CopyTable::check_header() {
 }
 
 Result<> CopyTable::find_rows() {
-  found_.reserve(shape_.rows);
-  prefer_huge_pages(found_, shape_.rows);
+  size_t taken = 0;
   for (uint32_t slot = 0; slot < shape_.rows; ++slot) {
-    const auto& [cell, age] = line(slot);
-    if (!cell.is_intact(memory_)) {
+    if (!line(slot).cell.is_intact(memory_)) {
       return damaged("row " + std::to_string(slot));
     }
+    taken += line(slot).cell.content.is_taken ? 1 : 0;
+  }
+  found_.reserve(taken);
+  prefer_huge_pages(found_, taken);
+  for (uint32_t slot = 0; slot < shape_.rows; ++slot) {
+    const auto& [cell, age] = line(slot);
     if (cell.content.is_taken) {
       found_.push_back({SlotId{slot}, cell.content.row, age});
     }
