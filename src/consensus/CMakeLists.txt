@@ -19,7 +19,7 @@ add_library(poolkv_census STATIC recovery/census.cc)
 target_link_libraries(poolkv_census PUBLIC poolkv_base)
 
 add_library(poolkv_consensus STATIC
-  leader.cc node.cc peers.cc replica.cc replica_set.cc replica_state.cc
+  frame_checks.cc leader.cc node.cc peers.cc replica.cc replica_set.cc replica_state.cc
   election/election_timer.cc
   leadership/fitness.cc leadership/transfer.cc
   membership/member_changes.cc membership/placement.cc

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/sabotage.h"
+#include "consensus/membership/possible_members.h"
 
 namespace poolkv::consensus {
 
@@ -25,18 +26,43 @@ MembershipHistory ReplicaState::membership_history() const {
   return membership_history;
 }
 
-LogSummary ReplicaState::summary(MasterId self) const {
-  Membership next = membership_;
-  for (const Entry& entry : unapplied_) {
+// Raft keeps an entry whose id it has, whatever the new one holds.
+bool ReplicaState::can_change_members(EntryId before, std::span<const Entry> entries) const {
+  if (!has(before)) {
+    return true;
+  }
+  for (; !entries.empty() && has(entries.front().id); entries = entries.subspan(1)) {
+    before = entries.front().id;
+  }
+  Membership members = membership_at(before.index);
+  for (const Entry& entry : entries) {
     if (entry.changes_members) {
-      next.apply(*decode<MemberChange>(entry.data));
+      const MemberChange change = *decode<MemberChange>(entry.data);
+      if (!can_be_changed(members, change)) {
+        return false;
+      }
+      members.apply(change);
     }
   }
+  return true;
+}
+
+Membership ReplicaState::membership_at(LogIndex index) const {
+  Membership members = membership_;
+  for (const Entry& entry : unapplied_) {
+    if (entry.changes_members && entry.id.index <= index) {
+      members.apply(*decode<MemberChange>(entry.data));
+    }
+  }
+  return members;
+}
+
+LogSummary ReplicaState::summary(MasterId self) const {
   return {.term = term_,
           .last = last(),
           .applied = applied_,
           .voters = membership_.voters,
-          .next_voters = next.voters,
+          .next_voters = membership_at(last().index).voters,
           .can_campaign = contains(membership_.voters, self),
           .is_intact = applied_ != EntryId{} && !predates_reset(),
           .membership_history = membership_history(),

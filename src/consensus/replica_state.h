@@ -37,6 +37,9 @@ class ReplicaState {
   bool is_continued_by(const SnapshotHeader& snapshot) const;
   bool began_with(const Past& past) const;
   bool is_changing_members() const;
+  // Whether each change of members among these entries can be made where it would be in the log.
+  // Entries that do not follow on from the log would be in none.
+  bool can_change_members(EntryId before, std::span<const Entry> entries) const;
   // It has heard a term from after a reset, and its log is from before.
   bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
   LogSummary summary(MasterId self) const;
@@ -71,6 +74,7 @@ class ReplicaState {
  private:
   CommitHistory commit_history_ahead()
       const;  // From the newest applied term span to the end of the log.
+  Membership membership_at(LogIndex index) const;
   EntryId id_at(LogIndex index) const;
   void append(Term term_before_entries, std::vector<Entry>& entries);
   void truncate_from(LogIndex index);

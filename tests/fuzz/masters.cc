@@ -45,12 +45,16 @@ class Masters::Process : master::Host, consensus::Network {
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
 
   void send(MasterId to, ByteSpan frame) override {
-    all_.under_way_.emplace_back(
-        [&all = all_, from = id, to, bytes = Bytes(frame.begin(), frame.end())] {
-          for (const auto& process : all.processes_) {
-            POOLKV_CHECK(process->id != to || process->node.on_frame(from, bytes, all.now_));
-          }
-        });
+    Bytes bytes(frame.begin(), frame.end());
+    if (const auto forgery = all_.forgeries_.find({id, to}); forgery != all_.forgeries_.end()) {
+      std::ranges::copy(std::exchange(forgery->second, {}), std::back_inserter(bytes));
+    }
+    all_.under_way_.emplace_back([&all = all_, from = id, to, bytes] {
+      for (const auto& process : all.processes_) {
+        POOLKV_CHECK(process->id != to || process->node.on_frame(from, bytes, all.now_) ||
+                     !all.forgeries_.empty());
+      }
+    });
   }
   std::vector<MasterId> connected() const override {
     std::vector<MasterId> others;
@@ -102,8 +106,9 @@ void Masters::pass(Duration span) {
   } while (now_ < end);
 }
 
-// An exchange that never ends shows as the fuzzer's time-out.
+// An exchange that never ends shows as the fuzzer's time-out. A master that lies may cause one.
 void Masters::settle() {
+  size_t rounds_left = forgeries_.empty() ? SIZE_MAX : 8;
   do {
     for (const auto& event : std::exchange(under_way_, {})) {
       event();
@@ -112,7 +117,8 @@ void Masters::settle() {
       disks_[index].sync();
       processes_[index]->poll(now_);
     }
-  } while (!under_way_.empty() || std::ranges::any_of(disks_, &consensus::MemoryDisk::has_work));
+  } while (--rounds_left > 0 &&
+           (!under_way_.empty() || std::ranges::any_of(disks_, &consensus::MemoryDisk::has_work)));
 }
 
 void Masters::restart(size_t index) {
@@ -134,6 +140,20 @@ void Masters::give(size_t index, ByteSpan order) {
   frontend.on_link_up(link, protocol::Party::kOperator, "operator", kNewestFormat);
   (void)frontend.on_batch(link, order, now_);
   frontend.on_link_down(link);
+}
+
+MasterId Masters::id_of(size_t index) const {
+  return processes_[index]->id;
+}
+
+consensus::LogSummary Masters::log_of(size_t index, GroupId group) const {
+  const std::vector<consensus::ReplicaReport> replicas = processes_[index]->node.replicas(now_);
+  const auto found = std::ranges::find(replicas, group, &consensus::ReplicaReport::group);
+  return found != replicas.end() ? found->log : consensus::LogSummary{};
+}
+
+void Masters::forge(size_t from, size_t to, ByteSpan messages) {
+  std::ranges::copy(messages, std::back_inserter(forgeries_[{id_of(from), id_of(to)}]));
 }
 
 }  // namespace poolkv::fuzz

@@ -2,7 +2,9 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
+#include "consensus/recovery/census.h"
 #include "protocol/control.h"
 #include "unit/consensus/memory_disk.h"
 
@@ -23,6 +25,11 @@ class Masters {
   void wipe(size_t index);
   void give(size_t index, ByteSpan order);  // With an operator's certificate.
 
+  MasterId id_of(size_t index) const;
+  consensus::LogSummary log_of(size_t index, GroupId group) const;
+  // The next frame between those two ends with these bytes.
+  void forge(size_t from, size_t to, ByteSpan messages);
+
  private:
   class Process;
 
@@ -33,6 +40,8 @@ class Masters {
   std::array<consensus::MemoryDisk, kCount> disks_;
   std::array<std::unique_ptr<Process>, kCount> processes_;
   std::deque<std::function<void()>> under_way_;
+  // By sender and receiver. Once there has been one, no frame need be honest.
+  std::map<std::pair<MasterId, MasterId>, Bytes> forgeries_;
 };
 
 }  // namespace poolkv::fuzz

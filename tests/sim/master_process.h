@@ -80,6 +80,10 @@ class MasterProcess : public Process,
   void send(MasterId to, ByteSpan frame) override;
   std::vector<MasterId> connected() const override;
   std::optional<MasterId> disk_at_address_of(MasterId master) const override;
+  bool may_have(GroupId group) const override { return master_->may_have(group); }
+  bool can_apply(GroupId group, ByteSpan entry) const override {
+    return master_->can_apply(group, entry);
+  }
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
   void on_note(MasterId from, ByteSpan note, Time now) override;

@@ -34,49 +34,10 @@ void add(Bytes& commands, Command command, const Arguments&... arguments) {
   (encode(arguments, commands), ...);
 }
 
-bool is_member_change(ByteSpan data) {
-  const auto change = decode<MemberChange>(data);
-  return change && (change->role == Role::kVoter || change->role == Role::kLearner ||
-                    change->role == Role::kNone);
-}
-
-bool has_consecutive_entries(const RaftMessage& message) {
-  EntryId previous = message.log;
-  for (const Entry& entry : message.entries) {
-    if (entry.id.index != successor(previous.index) || entry.id.term < previous.term ||
-        (entry.changes_members && !is_member_change(entry.data))) {
-      return false;
-    }
-    previous = entry.id;
-  }
-  return previous.term <= message.term;
-}
-
 }  // namespace
 
 void tune_go_for_one_node() {
   poolkv_raft_use_few_threads();
-}
-
-bool is_well_formed(const RaftMessage& message) {
-  if (message.term == Term{}) {
-    return false;
-  }
-  switch (message.type) {
-    case RaftType::kAppend:
-      return has_consecutive_entries(message);
-    case RaftType::kAppendReply:
-    case RaftType::kVote:
-    case RaftType::kVoteReply:
-    case RaftType::kHeartbeat:
-    case RaftType::kHeartbeatReply:
-    case RaftType::kTimeoutNow:
-    case RaftType::kPreVote:
-    case RaftType::kPreVoteReply:
-      return message.entries.empty();
-    default:
-      return false;
-  }
 }
 
 Raft::Raft(const RaftStart& start) {

@@ -32,9 +32,6 @@ struct RaftMessage {
   std::vector<Entry> entries;
 };
 
-// Whether it can be given to raft, which trusts its input.
-bool is_well_formed(const RaftMessage& message);
-
 struct RaftStart {
   MasterId self{};
   Term term{};
@@ -66,7 +63,7 @@ class Raft {
   Raft& operator=(const Raft&) = delete;
   ~Raft();
 
-  void step(const RaftMessage& message);
+  void step(const RaftMessage& message);  // Raft trusts it: see ../frame_checks.h.
   void propose(Entry entry) { proposals_.push_back(std::move(entry)); }
   void campaign();
   void heartbeat();

@@ -1,5 +1,7 @@
 #include "consensus/snapshot/snapshot_stream.h"
 
+#include "consensus/frame_checks.h"
+
 namespace poolkv::consensus {
 namespace {
 
@@ -90,7 +92,7 @@ bool SnapshotReceiver::add(const Chunk& chunk) {
   }
   is_complete_ = chunk.is_end;
   if (is_complete_) {
-    return intake_.header().has_value() && pieces_.empty();
+    return intake_.header() && is_well_formed(*intake_.header(), term_) && pieces_.empty();
   }
   pieces_.insert(pieces_.end(), chunk.bytes.begin(), chunk.bytes.end());
   return *chunk.is_continued ? pieces_.size() < kLargestChunk

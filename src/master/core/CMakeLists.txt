@@ -1,4 +1,5 @@
 add_library(poolkv_master_core STATIC
+  entry_checks.cc
   event_feed.cc
   membership/absences.cc
   membership/fleet_state.cc

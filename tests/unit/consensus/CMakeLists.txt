@@ -5,7 +5,7 @@ target_link_libraries(poolkv_memory_disk PUBLIC poolkv_base)
 poolkv_test(consensus_test
   SOURCES backups_test.cc chaos_test.cc file_disk_test.cc fleet.cc history.cc members_test.cc
           node_test.cc partial_cuts_test.cc placement_test.cc roll_call_test.cc slow_disks_test.cc
-          slow_machines_test.cc long_histories_test.cc
+          slow_machines_test.cc long_histories_test.cc lies_test.cc
   LIBRARIES poolkv_consensus poolkv_file_disk poolkv_memory_disk)
 
 if(POOLKV_SABOTAGE)

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/format_mark.h"
 #include "consensus/recovery/format.h"
 
 namespace poolkv::consensus {
@@ -341,6 +342,22 @@ void Fleet::step() {
   }
   check_leaders();
   pass_names_on();
+}
+
+bool Fleet::forge(int from, int to, const std::vector<Message>& messages) {
+  Machine& receiver = machines_[to];
+  const auto first = [&] {
+    return std::ranges::find(receiver.inbox, id_of(from), &std::pair<MasterId, Bytes>::first);
+  };
+  receiver.is_paused = true;
+  POOLKV_CHECK(run_until([&] { return first() != receiver.inbox.end(); }));
+  receiver.is_paused = false;
+  Bytes frame = std::move(first()->second);
+  receiver.inbox.erase(first());
+  for (const Message& message : messages) {
+    encode(message, format_of(frame), frame);
+  }
+  return receiver.node->on_frame(id_of(from), frame, clock_of(receiver));
 }
 
 void Fleet::step(Machine& machine) {

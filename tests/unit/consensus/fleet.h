@@ -67,6 +67,9 @@ class Fleet {
   std::vector<ObservedCommit> observed_commits() const;
   void check_in(const std::vector<ObservedCommit>& by_group);  // With every master that runs.
 
+  // Hands over the next frame between those two, with these at its end. False if it is refused.
+  bool forge(int from, int to, const std::vector<Message>& messages);
+
   void set_writing(bool writing) { is_writing_ = writing; }
   void run(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit = 30s);

@@ -71,6 +71,8 @@ class Lists final : public Application {
   const ListMachine* find(GroupId group) const;
   ListMachine& at(GroupId group) { return machines_.at(group); }
 
+  bool may_have(GroupId /*group*/) const override { return true; }
+  bool can_apply(GroupId /*group*/, ByteSpan /*entry*/) const override { return true; }
   StateMachine& open(GroupId group) override;
   void on_note(MasterId /*from*/, ByteSpan /*note*/, Time /*now*/) override {}
   void close(GroupId group) override { machines_.erase(group); }

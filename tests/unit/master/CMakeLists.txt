@@ -1,5 +1,6 @@
 poolkv_test(master_test
-  SOURCES absences_test.cc asked_work_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc handovers_test.cc heirs_test.cc record_table_test.cc shard_map_test.cc
+  SOURCES entry_checks_test.cc
+          absences_test.cc asked_work_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc handovers_test.cc heirs_test.cc record_table_test.cc shard_map_test.cc
           shard_state_test.cc namespaces_test.cc pin_ledger_test.cc rounds_test.cc touch_runs_test.cc
           machines_test.cc mirror_choice_test.cc unapplied_test.cc zones_test.cc
           packed_records_test.cc page_heap_test.cc tombstone_ring_test.cc

@@ -28,12 +28,13 @@ const Roster::Entry* Roster::find(Incarnation owner) const {
     return nullptr;
   }
   // Incarnations are numbered in a row, so only the gaps that fences left need searching.
+  // Only in a roster that is out of order could the search end before it begins.
   const size_t last = entries.size() - 1;
   const size_t from = last - std::min<size_t>(last, raw(entries.back().incarnation) - raw(owner));
   const size_t to = std::min<size_t>(last, raw(owner) - raw(entries.front().incarnation));
   // Owners come in no order, so a search that branched would mispredict at every other step.
   const Entry* found = &entries[from];
-  for (size_t count = to - from + 1; count > 1; count -= count / 2) {
+  for (size_t count = std::max(to, from) - from + 1; count > 1; count -= count / 2) {
     found += found[count / 2].incarnation <= owner ? count / 2 : 0;
   }
   return found->incarnation == owner ? found : nullptr;
