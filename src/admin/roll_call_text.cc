@@ -2,26 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
-
-#include "base/master_id.h"
 #include "base/names.h"
+#include "base/text.h"
 
 namespace poolkv::admin {
-namespace {
-
-// The names come from other processes.
-std::string shell_word(const std::vector<std::string>& names) {
-  const std::string list = fmt::to_string(fmt::join(names, ","));
-  const auto is_safe = [](const std::string& name) {
-    return is_plain_name(name) || name == label_of(id_called(name));
-  };
-  return std::ranges::all_of(names, is_safe)
-             ? list
-             : "'" + boost::replace_all_copy(list, "'", R"('\'')") + "'";
-}
-
-}  // namespace
 
 std::string sentence_for(const protocol::RollCall& call) {
   const auto& [masters, owners, objectors] = call.awaited;
@@ -54,7 +38,9 @@ std::string sentence_for(const protocol::RollCall& call) {
 
 std::string command_for(const protocol::Awaited& awaited) {
   const auto flag = [](std::string_view name, const std::vector<std::string>& values) {
-    return values.empty() ? "" : fmt::format(" {} {}", name, shell_word(values));
+    return values.empty()
+               ? ""
+               : fmt::format(" {} {}", name, shell_word(fmt::to_string(fmt::join(values, ","))));
   };
   return "poolkv recover --data-dir DIR" + flag("--without", awaited.masters) +
          flag("--without-owners", awaited.owners);

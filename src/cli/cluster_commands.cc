@@ -3,6 +3,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/local/launch.h"
 #include "net/io/timer.h"
@@ -36,10 +37,10 @@ Result<> parse_pools(const std::vector<std::string>& texts, std::vector<uint64_t
 void announce(const local::Cluster& cluster) {
   fmt::print("{} masters and {} owners are running.\n", cluster.masters.size(),
              cluster.owners.size());
-  fmt::print("  to use it:   export POOLKV_SOCKET={}\n", cluster.owners.front().socket);
-  fmt::print("  to watch it: poolkv status --dir {}, or http://{}/\n", cluster.dir,
+  fmt::print("  to use it:   export POOLKV_SOCKET={}\n", shell_word(cluster.owners.front().socket));
+  fmt::print("  to watch it: poolkv status --dir {}, or http://{}/\n", shell_word(cluster.dir),
              cluster.masters.front().http);
-  fmt::print("  to stop it:  poolkv down --dir {}\n", cluster.dir);
+  fmt::print("  to stop it:  poolkv down --dir {}\n", shell_word(cluster.dir));
   std::fflush(stdout);
 }
 

@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/scheduling.h"
+#include "base/text.h"
 
 namespace poolkv::service {
 namespace {
@@ -38,7 +39,10 @@ void write_to_stderr(std::string_view text) {
 
 class LogSink final : public spdlog::sinks::sink {
  public:
-  void log(const spdlog::details::log_msg& message) override {
+  void log(const spdlog::details::log_msg& given) override {
+    const std::string text = printable({given.payload.data(), given.payload.size()});
+    spdlog::details::log_msg message = given;
+    message.payload = text;
     std::unique_lock lock(mutex_);
     if (queue_.size() >= kMostQueuedBytes) {
       ++dropped_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/text.h"
+
 namespace poolkv::service {
 
 void Metrics::counter(const std::string& name, const std::string& help, double value,
@@ -39,6 +41,9 @@ prometheus::ClientMetric& Metrics::add(const std::string& name, const std::strin
   auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
   if (family == families_.end()) {
     family = families_.insert(family, {full_name, help, type});
+  }
+  for (auto& label : labels) {
+    label.value = printable(label.value);
   }
   return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
 }

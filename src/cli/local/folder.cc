@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/private_path.h"
+#include "base/text.h"
 #include "cli/local/plan.h"
 #include "keeper/messages.h"
 
@@ -36,9 +37,9 @@ Error in_the_way(const fs::path& path) {
 Result<> check_it_may_go(const Cluster& old) {
   if (!find_processes(old.nodes()).empty()) {
     return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("a cluster is running in {0}; stop it with `poolkv down --dir {0}`, "
+                 fmt::format("a cluster is running in {}; stop it with `poolkv down --dir {}`, "
                              "or choose another --dir",
-                             old.dir)};
+                             old.dir, shell_word(old.dir))};
   }
   for (size_t number = 0; number < old.owners.size(); ++number) {
     const std::string disk = owners_disk(old.dir, number);

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "base/sabotage.h"
+#include "base/text.h"
 
 namespace poolkv::master {
 
@@ -90,7 +91,7 @@ Result<> Absences::check(const protocol::RecoveryOrder& order) const {
                  names +
                      " does not answer, and may have what the others lack; bring it back, or "
                      "only if it is gone for good add --without " +
-                     names};
+                     shell_word(names)};
   }
   const bool are_all_lost =
       stoppage_.waiting == 0 || (stoppage_.lost >= stoppage_.waiting && stoppage_.outdated == 0);
