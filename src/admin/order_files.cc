@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryOrder, masters, owners)
 
 namespace poolkv::admin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OrderFile, nonce, run, order)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OrderFile, nonce, run, order, fleet)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AnswerFile, nonce, run, master, state, reason)
 
 namespace {
@@ -123,9 +123,11 @@ void remove_answer(const std::filesystem::path& data_dir) {
 }
 
 Result<std::string> recover_through(const std::filesystem::path& data_dir,
-                                    const protocol::RecoveryOrder& order, Duration patience) {
-  Result<std::string> outcome = hand_in(data_dir, {.nonce = entropy(), .order = order},
-                                        std::max(patience, kFirstAnswerWithin));
+                                    const protocol::RecoveryOrder& order, Duration patience,
+                                    protocol::FleetId fleet) {
+  Result<std::string> outcome =
+      hand_in(data_dir, {.nonce = entropy(), .order = order, .fleet = fleet},
+              std::max(patience, kFirstAnswerWithin));
   unlink((data_dir / kOrderFile).c_str());
   remove_answer(data_dir);
   return outcome;

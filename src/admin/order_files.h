@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "protocol/fleet.h"
 #include "protocol/recovery.h"
 
 namespace poolkv::admin {
@@ -21,6 +22,7 @@ struct OrderFile {
   uint64_t nonce = 0;
   uint64_t run = 0;
   protocol::RecoveryOrder order;
+  protocol::FleetId fleet{};  // A master of another refuses it. Zero if any will do.
 };
 
 enum class OrderState : uint8_t {
@@ -48,6 +50,7 @@ void remove_answer(const std::filesystem::path& data_dir);
 
 // The tool's side. Returns the master's name, once that one waits for nobody.
 Result<std::string> recover_through(const std::filesystem::path& data_dir,
-                                    const protocol::RecoveryOrder& order, Duration patience);
+                                    const protocol::RecoveryOrder& order, Duration patience,
+                                    protocol::FleetId fleet = {});
 
 }  // namespace poolkv::admin

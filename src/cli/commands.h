@@ -77,6 +77,7 @@ class FleetFlags {
 
   // Once they have been parsed.
   Result<> run(const std::function<Result<>(const admin::Access&)>& body) const;
+  Result<protocol::FleetId> fleet_id() const { return fleet_.id(); }
 
  private:
   std::string dir_;

@@ -9,12 +9,15 @@ namespace poolkv::cli {
 namespace {
 
 Result<> recover_here(const std::string& data_dir, const protocol::RecoveryOrder& order,
-                      Duration patience) {
+                      const Result<protocol::FleetId>& fleet, Duration patience) {
+  if (!fleet) {
+    return fleet.error();
+  }
   if (order.masters.empty() && order.owners.empty()) {
     return Error{ErrorCode::kInvalidArgument,
                  "say who is gone, with --without or --without-owners"};
   }
-  const Result<std::string> master = admin::recover_through(data_dir, order, patience);
+  const Result<std::string> master = admin::recover_through(data_dir, order, patience, *fleet);
   if (!master) {
     return master.error();
   }
@@ -67,11 +70,11 @@ int recover(Flags& flags, const Arguments& arguments) {
             "masters whose disks are gone for good; make sure that those are off");
   flags.add("--without-owners", order.owners, "owners that are gone for good");
   flags.add("--timeout", patience, "how long to wait for the master's roll call; at least 5s");
-  FleetFlags unused(flags);  // Scripts give them to every command.
+  const FleetFlags fleet(flags);  // Scripts give them all to every command. Only the id is used.
   if (const auto status = flags.parse(arguments)) {
     return *status;
   }
-  return exit_status(recover_here(data_dir, order, patience));
+  return exit_status(recover_here(data_dir, order, fleet.fleet_id(), patience));
 }
 
 int reclaim_disks(Flags& flags, const Arguments& arguments) {

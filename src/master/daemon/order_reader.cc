@@ -15,6 +15,17 @@ constexpr Duration kTimeToDial = 3s;
 // Links and owners miss a master that has just stopped well within this.
 constexpr Duration kTimeToMiss = 8s;
 
+// An empty disk is of no fleet yet, so it cannot be of another.
+Result<> check_fleet(protocol::FleetId meant, const protocol::MasterStatus& own) {
+  if (meant == protocol::FleetId{} || own.fleet == protocol::FleetId{} || own.fleet == meant) {
+    return {};
+  }
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("{} is of another fleet, {}; check --data-dir, and --fleet or $POOLKV_FLEET",
+                  own.name, protocol::name_of(own.fleet))};
+}
+
 }  // namespace
 
 using admin::OrderState;
@@ -44,7 +55,7 @@ void OrderReader::run(const std::stop_token& stop) {
     }
     if (file->run == answer_.run && Clock::now() >= started_ + kTimeToDial) {
       const auto task =
-          std::make_shared<std::packaged_task<void()>>([&] { decide(file->order, Clock::now()); });
+          std::make_shared<std::packaged_task<void()>>([&] { decide(*file, Clock::now()); });
       const std::future<void> decided = task->get_future();
       loop_.post([task] { (*task)(); });
       decided.wait();
@@ -55,9 +66,11 @@ void OrderReader::run(const std::stop_token& stop) {
   }
 }
 
-void OrderReader::decide(const protocol::RecoveryOrder& order, Time now) {
+void OrderReader::decide(const admin::OrderFile& file, Time now) {
+  const protocol::RecoveryOrder& order = file.order;
   if (answer_.state == OrderState::kPending) {
-    if (const Result<> taken = server_.recover(order, now)) {
+    const Result<> is_meant = check_fleet(file.fleet, server_.master().status(now));
+    if (const Result<> taken = is_meant ? server_.recover(order, now) : is_meant) {
       spdlog::warn("took an order to recover without the masters [{}] and the owners [{}]",
                    fmt::join(order.masters, ", "), fmt::join(order.owners, ", "));
       answer_.state = OrderState::kTaken;

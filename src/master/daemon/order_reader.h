@@ -14,7 +14,7 @@ class OrderReader {
 
  private:
   void run(const std::stop_token& stop);
-  void decide(const protocol::RecoveryOrder& order, Time now);  // On the loop's thread.
+  void decide(const admin::OrderFile& file, Time now);  // On the loop's thread.
 
   const std::filesystem::path data_dir_;
   net::EventLoop& loop_;

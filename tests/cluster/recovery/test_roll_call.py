@@ -140,6 +140,21 @@ def test_an_order_that_is_uncalled_for_decides_no_later_roll_call(fleet: Changin
     fleet.assert_serves("saved")
 
 
+def test_an_order_for_another_fleet_gives_nobody_up(fleet: ChangingFleet) -> None:
+    own = fleet.status()["fleet"]
+    fleet.cut_power()
+    fleet.start("a", "b")
+    a, b = fleet.masters(*"ab")
+
+    done = recover(a, "--without", "c", "--fleet", f"{int(own, 16) ^ 1:016x}")
+
+    assert done.returncode != 0
+    assert f"of another fleet, {own}" in done.stderr
+    assert ("master", "c") in awaited_by_the_metric(a)
+    excuse([a, b], "--without", "c", "--fleet", own)
+    fleet.assert_serves("saved")
+
+
 def kill_the_tool_once_it_has_excused_c(master: Node) -> None:
     wait_until(lambda: ("master", "c") in awaited_by_the_metric(master), "it waits for c")
     with running(BIN / "poolkv", "recover", "--data-dir", master.data_dir, "--without", "c"):
