@@ -4,13 +4,22 @@
 
 #include "admin/order.h"
 #include "admin/status.h"
+#include "protocol/missing_namespace.h"
 
 namespace poolkv::admin {
 
-Result<> clear_namespace(const Access& access, protocol::Action action, const std::string& name,
-                         Duration patience) {
+Result<bool> clear_namespace(const Access& access, protocol::Action action, const std::string& name,
+                             Duration patience) {
   const Time deadline = Clock::now() + patience;
-  const Result<LogIndex> version = commit_order(access, {action, name}, patience);
+  Result<Verdict> verdict = await_verdict(access, {action, name}, patience);
+  // An earlier removal may not hold everywhere yet. It does once the refusal's version does.
+  const bool was_gone = verdict && action == protocol::Action::kRemoveNamespace &&
+                        verdict->answer.error == protocol::no_such_namespace(name);
+  if (was_gone) {
+    verdict->answer.error.clear();
+  }
+  const Result<LogIndex> version =
+      verdict ? outcome_of(verdict->answer, verdict->times_sent) : verdict.error();
   if (!version) {
     const Error& error = version.error();
     return Error{
@@ -32,7 +41,7 @@ Result<> clear_namespace(const Access& access, protocol::Action action, const st
     }
     std::this_thread::sleep_for(50ms);
   }
-  return {};
+  return !was_gone;
 }
 
 }  // namespace poolkv::admin

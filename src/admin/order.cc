@@ -38,11 +38,13 @@ Result<LogIndex> outcome_of(const protocol::OrderResult& answer, size_t times_se
 }
 
 Result<> give_order(const Access& access, protocol::Order order, Duration patience) {
-  const Result<LogIndex> version = commit_order(access, std::move(order), patience);
+  const Result<Verdict> verdict = await_verdict(access, std::move(order), patience);
+  const Result<LogIndex> version =
+      verdict ? outcome_of(verdict->answer, verdict->times_sent) : verdict.error();
   return version ? Result<>() : version.error();
 }
 
-Result<LogIndex> commit_order(const Access& access, protocol::Order order, Duration patience) {
+Result<Verdict> await_verdict(const Access& access, protocol::Order order, Duration patience) {
   order.nonce = entropy();
   Time deadline = Clock::now() + patience;
   Result<protocol::FleetId> fleet = intended_fleet(access);
@@ -87,7 +89,7 @@ Result<LogIndex> commit_order(const Access& access, protocol::Order order, Durat
     }
     session.send_to_all(protocol::AskStatus{});
   }
-  return outcome_of(*verdict, sent);
+  return Verdict{*verdict, sent};
 }
 
 }  // namespace poolkv::admin

@@ -77,6 +77,18 @@ Result<> set_namespace(const admin::Access& access, const NamespaceArguments& gi
   return done ? list_namespaces(access, given) : done;
 }
 
+Result<> end_values(const admin::Access& access, const NamespaceArguments& given) {
+  using enum protocol::Action;
+  const Result<bool> was_there =
+      admin::clear_namespace(access, given.verb == "clear" ? kClearNamespace : kRemoveNamespace,
+                             given.name, given.patience);
+  if (was_there && !*was_there) {
+    fmt::print("There is no namespace named '{}', and no host serves any value of one.\n",
+               given.name);
+  }
+  return was_there ? Result<>() : was_there.error();
+}
+
 }  // namespace
 
 int namespaces(Flags& flags, const Arguments& arguments) {
@@ -102,10 +114,7 @@ int namespaces(Flags& flags, const Arguments& arguments) {
       return checked;
     }
     if (given.verb == "clear" || given.verb == "remove") {
-      using enum protocol::Action;
-      return admin::clear_namespace(access,
-                                    given.verb == "clear" ? kClearNamespace : kRemoveNamespace,
-                                    given.name, given.patience);
+      return end_values(access, given);
     }
     return given.verb == "set" ? set_namespace(access, given) : list_namespaces(access, given);
   });

@@ -1,11 +1,12 @@
 """Namespaces and their clearing. The scenario `clears` in tests/faults adds load and faults."""
 
 import asyncio
+from contextlib import closing
 
 import pytest
 
 import poolkv
-from harness import PATIENCE, Cluster, complaint, put_eventually, read
+from harness import PATIENCE, Cluster, complaint, put_eventually, read, run
 
 
 def test_each_namespace_has_keys_of_its_own(cluster: Cluster, key: str) -> None:
@@ -49,7 +50,10 @@ def test_a_clear_ends_pins_on_every_host_and_spares_views(cluster: Cluster, key:
 @pytest.mark.parametrize("verb", ["clear", "remove"])
 def test_the_tool_ends_a_namespaces_values(cluster: Cluster, verb: str) -> None:
     order = ("namespace", verb, verb, "--timeout", f"{PATIENCE}s")
-    assert "no namespace named" in complaint("poolkv", *order, "--dir", cluster.dir)
+    if verb == "clear":
+        assert "no namespace named" in complaint("poolkv", *order, "--dir", cluster.dir)
+    else:
+        assert "no namespace named" in cluster.tool(*order)
     store, flags = cluster.connect(3, verb), ("--namespace", verb, "--timeout", f"{PATIENCE}s")
     put_eventually(store, "key", b"old", pin=True)
     assert cluster.tool("get", "key", *flags) == "old"
@@ -61,3 +65,17 @@ def test_the_tool_ends_a_namespaces_values(cluster: Cluster, verb: str) -> None:
     assert cluster.tool("get", "key", *flags) == "new"
     cluster.connect(0, verb).clear(timeout=PATIENCE)
     assert read(store, "key") is None
+
+
+def test_a_repeated_removal_waits_until_no_host_serves_the_values() -> None:
+    with closing(Cluster(masters=1, owners=2, pool_mib=16, flags=("--shards", 2))) as cluster:
+        store = cluster.connect(0, "tenant")
+        put_eventually(store, "key", b"old")
+        assert read(store, "key") == b"old"
+        order = ("namespace", "remove", "tenant", "--timeout")
+        with cluster.owners[0].paused():
+            run("poolkv", *order, "100ms", "--dir", cluster.dir)
+
+            assert "no namespace named" in cluster.tool(*order, f"{PATIENCE}s")
+
+            assert not any(store.contains_locally(["key"]))

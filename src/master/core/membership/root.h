@@ -72,8 +72,8 @@ class Root : public consensus::StateMachine {
     Watches watches;
     LastCopyGuard guard;
     PinAllowances pin_allowances;
-    absl::btree_map<uint64_t, OpenOrder> orders;             // By nonce.
-    absl::btree_map<uint64_t, LogIndex> unwitnessed_clears;  // Those of them that are applied.
+    absl::btree_map<uint64_t, OpenOrder> orders;                          // By nonce.
+    absl::btree_map<uint64_t, protocol::OrderResult> unwitnessed_clears;  // Those that are applied.
     absl::btree_set<std::string> changing_namespaces;  // Each has a request on its way to the log.
     LogIndex mapped{};  // The change of masters that it has answered.
     LogIndex sized{};   // The version at which it last counted the owners.
