@@ -510,6 +510,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1466: one drive was written at the limit of all](1466-one-debt-for-all-drives.md)
 - [Bug 1471: `erase-disks` refused the id that the status gave](1471-erase-disks-refuses-the-id.md)
 - [Bug 1472: the status was healthy while a host could put and delete nothing](1472-healthy-with-a-full-state-dir.md)
+- [Bug 1474: printed commands did not quote folders](1474-unquoted-folders.md)
+- [Bug 1475: a drive's folder could spoil the metrics and the log](1475-a-drives-name.md)
 - [Bug 1478: a stopped owner delayed every request's first token](1478-a-stopped-owner-delays-requests.md)
 - [Bug 1479: the connector's warnings bypassed vLLM's log](1479-warnings-bypass-vllms-log.md)
 - [Bug 1480: the model's path parted SGLang's prompts with images](1480-the-path-parts-sglangs-images.md)
@@ -526,6 +528,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1530: disks of 0.2 had no guard](1530-disks-of-0-2-have-no-guard.md)
 - [Bugs 1531 and 1535: owners erased their disks for a founding that nobody had meant](1531-a-founding-erases-every-disk.md)
 - [Bugs 1532 and 1533: repairs and drains evicted beside a disk that had room](1532-repairs-evict-beside-a-disk-with-room.md)
+- [Bug 1536: `poolkv recover` ignored `POOLKV_FLEET`](1536-recover-ignores-the-fleet.md)
+- [Bug 1537: a repeated `namespace remove` was refused while its values were served](1537-a-repeated-removal.md)
 - [Bug 1560: a client's malformed pictures spoiled a sound one](1560-rows-moved-between-pictures.md)
 - [Bug 1561: a request asked for the chunks of another with the same id](1561-a-reused-id-in-lmcache.md)
 - [Bug 1562: an input with no tokens was in no page's hash](1562-an-input-with-no-tokens.md)
@@ -557,6 +561,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [K22: a drain waited a minute for an awaited holder](K22-a-drain-waits-for-an-awaited-holder.md)
 - [K24: a fleet with credentials sent its values in the clear](K24-values-in-the-clear.md)
 - [Bug K26: whoever could read a disk's folder could lock its owner out](K26-a-lock-on-the-disks-folder.md)
+- [K27: a master that lies could crash another](K27-a-lying-master.md)
 - [Bug K29: copies on a hung disk counted](K29-copies-on-a-hung-disk.md)
 - [Bug K33: after a restart the status blamed a roll call, or sound owners](K33-blame-after-a-restart.md)
 - [Bug K47: a lone request blocked vLLM's scheduler, and a test allowed for it](K47-a-lone-request-blocked-the-scheduler.md)
@@ -567,7 +572,9 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug K60: a rotten copy stayed on a disk](K60-a-slow-scrub.md)
 - [Bug N1: `--fresh` dropped a kept pool with its last copies](N1-fresh-drops-a-kept-pool.md)
 - [Bug N19: a disk that was smaller than its pool bounded what its owner held](N19-a-small-disk-bounds-its-pool.md)
+- [N32: the fuzzer of the disk's index had its own rule for bounds](N32-the-index-fuzzers-own-rule.md)
 - [Bug N6: `erase-disks` left the values' bytes on the disk](N6-erased-disks-keep-their-bytes.md)
+- [N7: a sealed link kept its keys for life](N7-keys-for-life.md)
 - [N8: relays waited for each other in a circle](N8-relays-in-a-circle.md)
 - [A passing failure of DNS ends an owner for good](advertise-and-dns.md)
 - [A burst of tiny pulls failed healthy links](burst-of-tiny-pulls.md)
