@@ -126,9 +126,8 @@ TEST_F(DeparturesTest, OwnersThatAreStuckMakeWayForTheOldest) {
   fill(0.3, /*pin=*/true);
   rig_.owner(0).leave();
   rig_.owner(1).leave();
-  rig_.set_latency(2, 1h);
-  const auto owners = rig_.master().status(rig_.now()).owners;
-  rig_.give({protocol::Action::kRemoveOwner, owners.at(2).member.identity.name});
+  rig_.end(2);
+  rig_.give({.action = protocol::Action::kRemoveOwner, .name = "2", .is_forced = true});
   bool has_gone = false;
   for (const Time end = rig_.now() + 15s; !has_gone && rig_.now() < end;) {
     ASSERT_FALSE(goes(1, 50ms, /*is_overdue=*/true));

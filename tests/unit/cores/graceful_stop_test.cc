@@ -26,9 +26,19 @@ class GracefulStops : public testing::Test {
 
   void stall_shard() { rig_.set_stalled(shard_of(saved_copy(0)->value.key, 2)); }
 
+  // Even an owner that hears no shard is told that the root has committed its stop.
   void stop(size_t host) {
     rig_.owner(host).leave();
     rig_.pass(2 * protocol::kRenewalInterval);
+    protocol::FleetUpdate update{.version = rig_.owner(host).fleet().version(),
+                                 .format = kNewestFormat};
+    for (const protocol::OwnerStatus& owner : rig_.master().status(rig_.now()).owners) {
+      if (owner.member.identity.name == std::to_string(host)) {
+        update.changed.push_back(owner.member);
+      }
+    }
+    ASSERT_TRUE(rig_.owner(host).on_master_batch(LinkId{1}, encode(protocol::FromMaster(update)),
+                                                 rig_.now()));
   }
 
   bool goes(size_t host, Duration later = {}) {
