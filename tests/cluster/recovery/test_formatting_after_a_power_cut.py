@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from harness import Cluster, Node, complaint, metric, output_of, put_eventually, wait_until
+from known_bugs import known_bug, promise, throughout
 from reboots import (
     Start,
     await_call_for_order,
@@ -133,3 +134,18 @@ def test_the_order_erases_only_the_disks_of_the_fleet_that_it_names(start_cluste
     await_advice(fleet, others_id, "o1")
     assert files_of(stranger) == before
     assert metric(fresh, "disk_copies") == 1
+
+
+@known_bug(1535)
+def test_pools_outlast_a_backup_from_before_the_masters_first_start(start_cluster: Start) -> None:
+    fleet = start_cluster(masters=1, owners=2, pool_mib=32, flags=("--shards", 2))
+    (master,) = fleet.masters
+    put_eventually(fleet.connect(0), "pin", SECRET, pin=True)
+    master.crash()
+    shutil.rmtree(master.data_dir)
+    output_of(*master.argv, "--format")  # Such a backup has just these bytes.
+    boot([master])
+    with promise():
+        throughout(
+            lambda: not any(b"afresh" in log.read_bytes() for log in fleet.dir.glob("o?.log"))
+        )
