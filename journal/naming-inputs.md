@@ -41,3 +41,5 @@ A model that divides its batch by the values of floats or bytes is not covered.
 ## Releases
 
 0.4 accepted seven releases that had run only text. The tests of a release now have pictures, adapters, updates and resets.
+They have passed on vLLM 0.31.0 and 0.33.0 to 0.36.0, and on SGLang 0.5.23, 1.0.1 and 1.0.2. vLLM 0.32.0 has the same cases in `serving/`.
+vLLM 0.31.0 skips the one with a video, which it cannot take in that environment even without poolkv.
