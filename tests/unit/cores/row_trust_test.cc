@@ -202,6 +202,33 @@ TEST_F(UnjoinedHeirs, StayBesideADiskThatWasNotClosed) {
   EXPECT_FALSE(goes_after_restart());
 }
 
+class BadRowsAmongThree : public BadRows {
+ protected:
+  BadRowsAmongThree() : BadRows(3) {}
+};
+
+TEST_F(BadRowsAmongThree, ARepairReadsTheOldRowThatItFinds) {
+  const size_t successor = rig_.drive(1).rows().empty() ? 1 : 2;
+  const owner::DiskRow row = rig_.drive(0).rows().at(0);
+  rig_.drive(successor).set_holding_syncs(true);
+  order(protocol::Action::kDrainOwner, 0);
+  rig_.pass(1s);
+  rig_.drive(0).damage(row.value.id);
+  rig_.lose_pool(0);
+  rig_.owner(0).set_scrub_rate(0);
+  rig_.pass(2s);
+  ASSERT_EQ(rig_.owner(0).copies().disk().count(owner::DiskStage::kFormer), 1);
+
+  rig_.end(3 - successor);
+  rig_.pass(2 * protocol::kSilentAfter);
+  rig_.give({.action = protocol::Action::kRemoveOwner,
+             .name = member(3 - successor).identity.name,
+             .is_forced = true});
+  ASSERT_TRUE(within(20s, [&] { return disk(0).copies == 1; }));
+  rig_.pass(2s);
+  EXPECT_EQ(disk(0).written_bytes, row.value.size);
+}
+
 class BadRowsAmongFour : public BadRows {
  protected:
   BadRowsAmongFour() : BadRows(4) {}

@@ -20,14 +20,10 @@ RowTrust::Verdict RowTrust::judge(const DiskCopy& row) const {
   return drive.evidence().proves(row) || !enforced(rule) ? Verdict::kGood : Verdict::kUnproven;
 }
 
-const DiskCopy* RowTrust::held_row(WriteId value) const {
-  const DiskCopy* row = disk_.find(value);
-  return row != nullptr && (row->is_saved() || row->stage == DiskStage::kPrepared) ? row : nullptr;
-}
-
 bool RowTrust::counts(WriteId value) const {
-  const DiskCopy* row = held_row(value);
-  return row != nullptr && judge(*row) == Verdict::kGood;
+  const DiskCopy* row = disk_.find(value);
+  return row != nullptr && (row->is_saved() || row->stage == DiskStage::kPrepared) &&
+         judge(*row) == Verdict::kGood;
 }
 
 bool RowTrust::counts_durably(WriteId value) const {
@@ -45,8 +41,9 @@ bool RowTrust::outlasts_run(const DiskCopy& row) const {
 }
 
 bool RowTrust::is_worth_reading(WriteId value) const {
-  const DiskCopy* row = held_row(value);
-  return row != nullptr && judge(*row) == Verdict::kUnproven && drives_.of(row->drive).takes_work();
+  const DiskCopy* row = disk_.find(value);
+  return row != nullptr && row->stage != DiskStage::kWriting && judge(*row) == Verdict::kUnproven &&
+         drives_.of(row->drive).takes_work();
 }
 
 void RowTrust::prove(WriteId value) {

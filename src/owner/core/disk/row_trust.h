@@ -31,7 +31,7 @@ class RowTrust {
   // Whether the next run would find the row as it is, be that good or bad.
   bool outlasts_run(const DiskCopy& row) const;
 
-  // Has the value's row read soon, if that could make it count.
+  // Has the value's row read soon, if it is unproven.
   void prove(WriteId value);
   // A stop relies on no read that came before it, of a drive that has ever erred.
   void prepare_to_stop();
@@ -45,7 +45,6 @@ class RowTrust {
     size_t being_read = 0;
   };
 
-  const DiskCopy* held_row(WriteId value) const;
   bool is_worth_reading(WriteId value) const;
   void read_next(Lane& lane);
 
