@@ -43,6 +43,15 @@ Release 0.4 only counted its writes, so its rows prove nothing. Of an unclosed d
 
 After a crash a drive opens later by the time to read its last second, whatever its size.
 
+One owner with a full disk of 2 GiB on tmpfs was killed with its keeper amid puts of 1 MiB, three times, on four busy cores:
+
+| | Rows read while opening, of about 2,000 | Opened after | Ready after |
+|---|---|---|---|
+| 0.4 | None | 4 to 5 ms | 0.37, 0.57 and 0.76 s |
+| Now | 573 to 644 | 76 to 95 ms | 0.54, 0.54 and 0.77 s |
+
+A real drive and a larger disk were not timed. At the default write limit a second's rows are 256 MiB, and more in a burst.
+
 A stop reads up to a pool's worth, if its drive has erred or its rows are inherited.
 
 ## What is left
