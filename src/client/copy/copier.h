@@ -55,6 +55,8 @@ class Copier {
   using Ways = std::span<const protocol::Direct>;
 
   std::vector<Finding> read_in_turn(std::span<const size_t> indexes, Ways ways);
+  // Goes on with the keys that earlier ways have left to these.
+  void try_ways(std::span<const size_t> indexes, Ways ways, std::span<Finding> findings);
   std::vector<Finding> read_once(std::span<const size_t> indexes, Ways ways);  // In the first.
   void copy_unleased(std::span<const size_t> indexes, std::span<Finding> findings);
   void settle_unleased(Attachment& owner, const Source& source, std::span<const Chunk> chunks);
@@ -81,6 +83,7 @@ class Copier {
   std::map<const std::byte*, size_t> written_;  // Starts and lengths, in the caller's memory.
   size_t end_ = SIZE_MAX;                       // A prefix cannot go beyond this key.
   int idle_rounds_ = 0;
+  bool was_declined_ = false;
 };
 
 }  // namespace poolkv::client

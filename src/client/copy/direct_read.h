@@ -26,6 +26,8 @@ class DirectRead {
   // Different links may be drained at once.
   void drain(size_t link, CopyThreads::Permit& permit);
   void judge();
+  // Whether a holder has turned some value down, as it does when many hosts want that at once.
+  bool was_declined() const { return was_declined_; }
 
  private:
   class Receiver;
@@ -46,6 +48,7 @@ class DirectRead {
   std::vector<std::vector<std::optional<Checksum>>> checksums_;  // Of the pieces that have come.
   // Of all links together.
   std::atomic<size_t> bytes_ = 0;
+  std::atomic<bool> was_declined_ = false;
   std::atomic<Time> last_progress_{};
   std::atomic<size_t> flowing_links_ = 0;  // They have begun, and not ended.
 };

@@ -97,6 +97,9 @@ class Space {
   protocol::Room room(Time now) const;
   protocol::Fill fill() const;
   uint64_t spare_bytes() const;  // Nothing need be evicted for a block of up to this size.
+  // Whether a fetch would get its room at once and cause no eviction, after others of `ahead`
+  // bytes.
+  bool has_ready_room(uint32_t footprint, uint64_t ahead) const;
   // What the saved copies of this host's own puts take up.
   uint64_t own_bytes() const { return blocks_.own_bytes(); }
 
@@ -120,6 +123,7 @@ class Space {
   void review(Time now);
   void review_busy(Queue queue, size_t count, Time now);
 
+  uint64_t lent_headroom() const;
   // The room that is there or on its way, beyond the headroom and the demand. May be negative.
   int64_t surplus() const;
   bool is_short() const;

@@ -243,18 +243,27 @@ TEST_F(DirectReads, WithoutALinkTheValueComesThroughThePool) {
   EXPECT_EQ(counts().without_link, 1);
 }
 
-TEST_F(DirectReads, AReadThatHasFoundNoRoomWaitsForALinkButNotForEver) {
-  const Digest key = remote_key();
-  rig_.set_spare_links(0);
-  const Time began = rig_.now();
-  EXPECT_EQ(read(key, Direct::kOnly), Status::kFetched);
-  EXPECT_GE(rig_.now() - began, 500ms);
-  EXPECT_EQ(counts().without_link, 1);
+TEST_F(DirectReads, WhatTwoLoansHaveNotBroughtComesThroughAPoolWithRoom) {
+  EXPECT_EQ(read(remote_key(), Direct::kOnly), Status::kFetched);
 }
 
-TEST_F(DirectReads, AReadThatHasFoundNoRoomIsPatientWithItsHolder) {
-  ASSERT_EQ(read(remote_key(), Direct::kOnly), Status::kLent);
-  EXPECT_GE(rig_.loans().back().links.at(0).patience, 400ms);
+TEST_F(DirectReads, GrowPatientOnceManyHoldersHaveBeenSilent) {
+  const Digest key = remote_key();
+  const auto patience_of_a_loan = [&] {
+    EXPECT_EQ(read(key, Direct::kAgain), Status::kLent);
+    give_back(Outcome::kSilent);
+    return rig_.loans().back().links.at(0).patience;
+  };
+  for (int loans = 0; loans < 16; ++loans) {
+    EXPECT_LT(patience_of_a_loan(), 400ms);
+  }
+  EXPECT_GE(patience_of_a_loan(), 400ms);
+}
+
+TEST_F(DirectReads, NeedNoBudget) {
+  protocol::Read read = request({remote_key()});
+  read.budget_bytes = 0;
+  EXPECT_EQ(status_of(read), Status::kLent);
 }
 
 TEST_F(DirectReads, AWorkerThatReturnsNoLinksGetsOnlySoMany) {
@@ -263,6 +272,66 @@ TEST_F(DirectReads, AWorkerThatReturnsNoLinksGetsOnlySoMany) {
     ASSERT_LE(rig_.links_lent(kReader), 128);
   }
   EXPECT_EQ(counts().without_link, 1);
+}
+
+class ReadsBesideAFullPool : public DirectReads {
+ protected:
+  ReadsBesideAFullPool() {
+    constexpr uint64_t kFillers = 300;
+    for (uint64_t number = 0; number <= kFillers || has_copy(kReader, key_); ++number) {
+      key_ = {number, 8};
+      rig_.commit(rig_.reserve(key_, Rig::kPoolBytes / (number < kFillers ? 64 : 8)).value());
+      rig_.pass(100ms);
+    }
+    rig_.pass(1s);
+    saved_before_ = saved();
+  }
+
+  size_t saved() { return rig_.owner(kReader).copies().space().count(owner::BlockState::kSaved); }
+
+  Digest key_;
+  size_t saved_before_ = 0;
+};
+
+TEST_F(ReadsBesideAFullPool, ShareAFetchOnlyAsACrowd) {
+  for (const Direct direct : {Direct::kAgain, Direct::kAgain, Direct::kIfCold}) {
+    EXPECT_EQ(read(key_, direct), Status::kLent);
+  }
+  rig_.pass(110ms);  // Or it would be hot.
+  EXPECT_EQ(saved(), saved_before_);
+  EXPECT_EQ(read(key_), Status::kFetched);
+}
+
+TEST_F(ReadsBesideAFullPool, WaitForALink) {
+  ASSERT_EQ(read(key_, Direct::kAgain), Status::kLent);
+  give_back(Outcome::kDrained);
+  rig_.set_spare_links(0);
+  rig_.owner(kReader).on_request(kCaller, request({key_}), rig_.now());
+  rig_.pass(200ms);
+  rig_.set_spare_links(1);
+  rig_.pass(50ms);
+  EXPECT_EQ(rig_.links_lent(kReader), 1);
+  EXPECT_EQ(saved(), saved_before_);
+}
+
+TEST_F(ReadsBesideAFullPool, WaitForNoLinkWhereNoneIsEverLent) {
+  rig_.set_spare_links(0);
+  rig_.owner(kReader).on_request(kCaller, request({key_}), rig_.now());
+  rig_.pass(1ms);
+  EXPECT_EQ(counts().without_link, 1);
+}
+
+TEST_F(ReadsBesideAFullPool, DoNotWaitForALinkForEver) {
+  rig_.set_spare_links(0);
+  const Time began = rig_.now();
+  EXPECT_EQ(read(key_, Direct::kOnly), Status::kFetched);
+  EXPECT_GE(rig_.now() - began, 500ms);
+  EXPECT_EQ(counts().without_link, 1);
+}
+
+TEST_F(ReadsBesideAFullPool, AreInTheEndPatientWithTheirHolder) {
+  ASSERT_EQ(read(key_, Direct::kOnly), Status::kLent);
+  EXPECT_GE(rig_.loans().back().links.at(0).patience, 400ms);
 }
 
 // The rig's pools are too small for values that are cut up, so the plan is given made-up ones.

@@ -17,7 +17,7 @@ constexpr size_t kMostLinksOfAWorker = 128;
 // Each ask is planned, signed and judged before the first byte leaves its holder.
 constexpr Duration kTimeOfAnAsk = 5us;
 
-// A read that cannot turn to the pool has the pool's longest patience.
+// A read that finds no room in the pool has the pool's longest patience.
 size_t attempt_of(protocol::Direct direct) {
   if (direct == protocol::Direct::kOnly) {
     return kWaitsForASource.size() - 1;
@@ -83,6 +83,9 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
     return;
   }
 
+  // When holders are often silent they are all short of cores, and to leave one gains nothing.
+  const size_t silences = silences_.allows_retry() ? attempt : kWaitsForASource.size() - 1;
+  silences_.on_first_attempt(attempt == 0 ? links.size() : 0);
   protocol::Lent lent{request.id, {context_.now, context_.now + loan_time(links), fleet_.fences()}};
   lent.loan.cards = interleave_cards(links);
   for (const PlannedLink& link : links) {
@@ -90,9 +93,10 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
       lent.loan.until = std::min(lent.loan.until, context_.now + link.spare.lease);
     }
     lent.loan.links.push_back(link.spare.link);
-    lent.loan.links.back().patience = patience_for(link, attempt);
+    lent.loan.links.back().patience = patience_for(link, silences);
   }
   if (context_.host.lend_links(worker, lent)) {
+    has_ever_lent_ = true;
     for (const PlannedLink& link : links) {
       ask(worker, link, lent.loan.until);
     }
@@ -125,6 +129,11 @@ void Lender::on_worker_gone(WorkerId worker) {
   loans_.erase(worker);
 }
 
+const Lender::UnderWay* Lender::under_way(const Digest& key) const {
+  const auto found = under_way_.find(key);
+  return found != under_way_.end() ? &found->second : nullptr;
+}
+
 void Lender::ask(WorkerId worker, const PlannedLink& link, Time until) {
   const protocol::LoanId id = link.spare.link.loan;
   Loan& loan = loans_[worker][id];
@@ -141,8 +150,9 @@ void Lender::ask(WorkerId worker, const PlannedLink& link, Time until) {
         .reader = context_.self,
         .delivery = is_hint ? transfer::Delivery::kHinted : transfer::Delivery::kDirect};
     parts.push_back({route, piece.offset, piece.size});
-    loan.values.emplace_back(piece.position, value);
-    ++pieces_under_way_[value.key];
+    loan.pieces.push_back({piece.position, piece.size, value});
+    UnderWay& under_way = under_way_[value.key];
+    under_way = {value.size, under_way.pieces + 1, under_way.bytes + piece.size};
   }
   context_.transport.ask(id, std::move(parts));
 }
@@ -157,9 +167,11 @@ void Lender::cut_off(WorkerId worker, protocol::LoanId id) {
 }
 
 void Lender::end_loan(const Loan& loan, const protocol::ReturnedLink& link) {
-  for (const auto& [position, value] : loan.values) {
-    if (const auto pieces = pieces_under_way_.find(value.key); --pieces->second == 0) {
-      pieces_under_way_.erase(pieces);
+  for (const Piece& piece : loan.pieces) {
+    const auto found = under_way_.find(piece.value.key);
+    found->second.bytes -= piece.size;
+    if (--found->second.pieces == 0) {
+      under_way_.erase(found);
     }
   }
   context_.transport.take_back(link);
@@ -173,12 +185,13 @@ void Lender::judge_holder(const Loan& loan, const protocol::ReturnedLink& link) 
     fleet_.trust(loan.holder);
   } else if (link.outcome == LinkOutcome::kSilent) {
     fleet_.suspect(loan.holder, kDoubtAfterHedge);
+    silences_.on_retry();
   } else if (link.outcome == LinkOutcome::kBroken) {
     fleet_.suspect(loan.holder);
   }
   std::vector<uint16_t> corrupt = link.corrupt;
   std::ranges::sort(corrupt);
-  for (const auto& [position, value] : loan.values) {
+  for (const auto& [position, size, value] : loan.pieces) {
     if (std::ranges::binary_search(corrupt, position)) {
       ++context_.direct_counts.corrupt;
       fleet_.post(loan.holder, protocol::Suspect{value.key, value.id, context_.self});

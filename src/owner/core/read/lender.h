@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "owner/core/metadata/retry_budget.h"
 #include "owner/core/read/loan_plan.h"
 
 namespace poolkv::owner {
@@ -10,18 +11,32 @@ namespace poolkv::owner {
 // read takes no room and no grant. A worker that stops or dies costs only the links that it has.
 class Lender {
  public:
+  // Of one key, on all links that are lent.
+  struct UnderWay {
+    uint32_t size = 0;
+    uint32_t pieces = 0;
+    uint64_t bytes = 0;
+  };
+
   Lender(Context& context, Fleet& fleet) : context_(context), fleet_(fleet) {}
 
   // Sets each item's fate.
   void lend(WorkerId worker, const protocol::Read& request, std::span<DirectItem> items);
   void on_return(WorkerId worker, const protocol::Return& returned);
   void on_worker_gone(WorkerId worker);
-  bool is_under_way(const Digest& key) const { return pieces_under_way_.contains(key); }
+  const UnderWay* under_way(const Digest& key) const;  // Null if nothing is.
+  bool has_ever_lent() const { return has_ever_lent_; }
 
  private:
+  struct Piece {
+    uint16_t position = 0;
+    uint32_t size = 0;
+    protocol::Value value;
+  };
+
   struct Loan {
     Incarnation holder{};
-    std::vector<std::pair<uint16_t, protocol::Value>> values;  // By position.
+    std::vector<Piece> pieces;  // By position.
     Alarms::Handle expiry;
   };
 
@@ -34,7 +49,10 @@ class Lender {
   Context& context_;
   Fleet& fleet_;
   std::map<WorkerId, std::map<protocol::LoanId, Loan>> loans_;
-  absl::flat_hash_map<Digest, size_t> pieces_under_way_;
+  absl::flat_hash_map<Digest, UnderWay> under_way_;
+  // Of links that are given up as silent, each of which costs a new link and another loan.
+  RetryBudget silences_{{.burst = 16, .attempts_per_retry = 10}};
+  bool has_ever_lent_ = false;
 };
 
 }  // namespace poolkv::owner
