@@ -14,4 +14,4 @@ After the pool's way come two more, with `Direct::kOnly`: the holder has the poo
 
 **What it costs.** The core cannot tell a link that is not yet open from one that is never lent. So in TLS a full pool now says `Retry` 500 ms later, and ends a restore 50 ms later.
 
-**The tests.** `test_a_host_that_is_full_of_pins_reads_a_hot_value`, `test_a_host_that_is_full_of_pins_restores_a_hot_prefix` and `DirectReads.AReadThatHasFoundNoRoom*`.
+**The tests.** `test_a_host_that_is_full_of_pins_reads_a_hot_value`, `test_a_host_that_is_full_of_pins_restores_a_hot_prefix` and `ReadsBesideAFullPool.*`.

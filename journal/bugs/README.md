@@ -20,6 +20,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
 - [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)
+- [Bugs 1441, 1448 and 1449: reads into buffers needed room in the pool](1441-1448-1449-reads-and-room.md)
 - [Bug 1500: a killed `poolkv-disk` is not replaced](1500-killed-disk-process.md)
 - [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
@@ -499,6 +500,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1435: a lineup that repeated a mirror aborted an owner](1435-a-lineup-with-repeats.md)
 - [Bug 1436: a master's proposals had no bound](1436-proposals-without-bound.md)
 - [Bug 1437: links of a dropped authority outlasted the ten seconds](1437-links-outlast-their-authority.md)
+- [Bug 1440: deep batches of puts collapsed the fleet](1440-deep-batches-of-puts.md)
 - [Bug 1442: a save that had stood in line sent all its blocks again](1442-a-save-that-stood-in-line.md)
 - [Bugs 1443 and N27: calls waited for the scheduler's ticks beside busy cores](1443-yields-and-batches.md)
 - [Bug 1444: in a busy shard with late mirrors, saves of old blocks were refused](1444-saves-of-old-blocks-in-a-busy-shard.md)

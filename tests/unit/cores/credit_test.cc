@@ -254,6 +254,46 @@ TEST_F(Credit, AHolderThatIsSlowToPullGetsNoNewPuts) {
   }
 }
 
+TEST_F(Credit, ASlotThatHasCeasedToCountWaitsAgainAtItsCommit) {
+  const protocol::Commit overdue = rig.reserve(kWanted).value();
+  rig.pass(200ms);
+  put_slowly(3 * kHalfCredit);
+  const uint64_t pulls = rig.pulls();
+  rig.request(overdue);
+  rig.pass(500ms);
+  ASSERT_EQ(rig.pulls(), pulls);
+  deliver();
+  EXPECT_GT(rig.pulls(), pulls);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, 0);
+}
+
+TEST(Rivals, FurtherOnesAreRationed) {
+  constexpr uint64_t kPuts = 200;
+  Rig rig(12);
+  const auto pulls_after_a_silence = [&] {
+    const auto reply =
+        rig.call(0, protocol::Reserve{{}, rig.now() + 5s, std::vector<uint32_t>(kPuts, 4)});
+    protocol::Commit batch{.deadline = rig.now() + 1min};
+    for (const auto& reservation : std::get<protocol::Reserved>(reply.value()).reservations) {
+      batch.slots.push_back({reservation.slot, {9, batch.slots.size()}});
+    }
+    rig.set_notes_lost(true);
+    const uint64_t before = rig.pulls();
+    rig.request(batch);
+    rig.pass(22s);
+    rig.set_notes_lost(false);
+    rig.pass(22s);
+    const auto outcomes = std::get<protocol::WriteDone>(rig.reply().value()).outcomes;
+    EXPECT_EQ(std::ranges::count(outcomes, WriteOutcome::kApplied), kPuts);
+    return rig.pulls() - before;
+  };
+  const uint64_t with_a_full_budget = pulls_after_a_silence();
+  pulls_after_a_silence();
+  const uint64_t with_none = pulls_after_a_silence();
+  EXPECT_LT(with_none, with_a_full_budget * 3 / 4);
+  EXPECT_GE(with_none, kPuts);
+}
+
 class EqualKeys : public Credit {
  protected:
   EqualKeys() {

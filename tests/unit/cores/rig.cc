@@ -201,6 +201,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     end_pull(id, transfer::PullResult::kDeclined);
   }
   void post(const transfer::Peer& to, ByteSpan note) override {
+    if (rig.loses_notes_) {
+      return;
+    }
     later([this, to = to.incarnation, bytes = Bytes(note.begin(), note.end())] {
       peer(to).core.on_note(self, bytes, rig.now_);
     });

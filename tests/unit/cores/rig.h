@@ -59,6 +59,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   void set_stalled(std::optional<GroupId> group) { stalled_ = group; }  // Likewise, for one group.
   void set_heartbeats_lost(bool are_lost) { loses_heartbeats_ = are_lost; }
   void set_adopts_lost(bool are_lost) { loses_adopts_ = are_lost; }
+  void set_notes_lost(bool are_lost) { loses_notes_ = are_lost; }          // Between owners.
   void set_in_doubt(bool is_in_doubt) { is_in_doubt_ = is_in_doubt; }      // The root's log.
   void set_believing(bool is_believing) { is_believing_ = is_believing; }  // Any relayed roster.
   void set_clock_lag(Duration lag) {
@@ -171,6 +172,7 @@ class Rig : private master::Host, private consensus::Groups, private consensus::
   std::optional<GroupId> stalled_;
   bool loses_heartbeats_ = false;
   bool loses_adopts_ = false;
+  bool loses_notes_ = false;
   bool declines_tables_ = false;
   bool is_in_doubt_ = false;
   bool is_believing_ = true;

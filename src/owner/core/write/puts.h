@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/integrity/revalidator.h"
+#include "owner/core/metadata/retry_budget.h"
 #include "owner/core/metadata/shard_writes.h"
 #include "owner/core/peers/fleet.h"
 #include "owner/core/write/pin_claims.h"
@@ -39,7 +40,7 @@ class Puts {
   // A put starts at the top, and mostly skips the second. If its shard turns it down, it may start
   // at either of the first two again, under a new id.
   enum class Stage : uint8_t {
-    kPreparing,   // It waits for a first look at its key, for its namespace, or for a pin's room.
+    kPreparing,   // It waits for credit, a first look at its key, its namespace, or a pin's room.
     kVerifying,   // Its key is taken, and that value's holders are asked to read their copies.
     kCopying,     // Its targets are asked to store it.
     kCommitting,  // It has its copies, or a value to pin, and waits for the shard to decide.
@@ -82,6 +83,7 @@ class Puts {
     Offer offer;                  // If it is committing, with this owner among its holders.
     std::vector<Target> targets;
     Duration waited{};  // For its targets, by its next reminder.
+    Time reminded_at;   // Or when it was placed.
     Alarms::Handle reminder;
     ExistingValues::Search search;
     Alarms::Handle timeout;
@@ -132,6 +134,8 @@ class Puts {
   void send_store(const Put& put, Incarnation target);
   void remind_later(Put& put);
   bool is_trickling(const Put& put, Incarnation target);
+  // False if that target is to be left alone for now.
+  bool pay_for_reminder(const Put& put, const Target& target);
   void remind(Put& put);
   void submit(Put& put);
   void send(Put& put);
@@ -153,6 +157,9 @@ class Puts {
   PinClaims& pins_;
   ShardWrites& writes_;
   Revalidator& revalidator_;
+  // The burst covers two reminders for each block of 256 KiB in the largest credit.
+  RetryBudget reminders_{{.burst = 2048, .attempts_per_retry = 10}};
+  absl::flat_hash_map<Incarnation, Time> last_stored_at_;  // By target.
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };

@@ -21,6 +21,7 @@ class Reservations {
   struct Taken {
     Hold copy;
     Twins::Claim claim;
+    bool had_credit = false;  // If not, the slot has been open for too long to count.
   };
 
   Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies,

@@ -37,13 +37,19 @@ SaveCredit::SaveCredit(Context& context, const MasterLinks& links)
       delivered_(static_cast<double>(most_)),
       seconds_(in_seconds(kFirstGuess)) {}
 
-void SaveCredit::enter(const Deadline& deadline, std::span<const uint32_t> sizes, Done done) {
-  Waiter fresh{.worker = deadline.worker, .done = std::move(done)};
+SaveCredit::Waiter SaveCredit::waiter_for(std::span<const uint32_t> sizes, Done done) {
+  Waiter waiter{.done = std::move(done)};
   for (const uint32_t size : sizes) {
-    fresh.largest = std::max(fresh.largest, charge_for(size));
-    fresh.bytes += charge_for(size);
+    waiter.largest = std::max(waiter.largest, charge_for(size));
+    waiter.bytes += charge_for(size);
   }
-  if (line_.empty()) {
+  return waiter;
+}
+
+void SaveCredit::enter(const Deadline& deadline, std::span<const uint32_t> sizes, Done done) {
+  Waiter fresh = waiter_for(sizes, std::move(done));
+  fresh.worker = deadline.worker;
+  if (!has_line()) {
     if (!is_shut() && admits(fresh.worker, fresh.largest, taken_from_all())) {
       fresh.done(true);
       return;
@@ -54,6 +60,19 @@ void SaveCredit::enter(const Deadline& deadline, std::span<const uint32_t> sizes
   may_move_ = true;
   const auto waiter = line_.insert(line_.end(), std::move(fresh));
   waiter->deadline = context_.alarms.set(deadline, [this, waiter] { leave(waiter, false); });
+}
+
+void SaveCredit::enter_again(std::span<const uint32_t> sizes, Done done) {
+  Waiter fresh = waiter_for(sizes, std::move(done));
+  if (returning_.empty() && admits_again(fresh)) {
+    fresh.done(true);
+    return;
+  }
+  if (!has_line()) {
+    line_began_ = measured_at_ = context_.now;
+  }
+  bytes_in_line_ += fresh.bytes;
+  returning_.push_back(std::move(fresh));
 }
 
 bool SaveCredit::would_wait_beyond(Duration patience, WorkerId worker,
@@ -80,6 +99,10 @@ SaveCredit::Share SaveCredit::take_to_wait(uint32_t size) {
   return take(to_wait_, charge_for(size), size);
 }
 
+SaveCredit::Share SaveCredit::take_for_silent_targets(uint32_t size) {
+  return take(stalled_, charge_for(size), size);
+}
+
 SaveCredit::Share SaveCredit::take_to_send(uint32_t size) {
   return take(to_send_, 0, size);
 }
@@ -102,6 +125,13 @@ void SaveCredit::poll() {
     may_move_ = true;
   } else if (has_line()) {
     measure();
+    for (auto next = returning_.begin(); next != returning_.end() && bytes_to_send() <= limit();) {
+      if (const auto waiter = next++; admits_again(*waiter)) {
+        bytes_in_line_ -= waiter->bytes;
+        waiter->done(true);
+        returning_.erase(waiter);
+      }
+    }
     auto waiter = std::exchange(may_move_, false) ? line_.begin() : line_.end();
     for (uint64_t taken = taken_from_all(); waiter != line_.end() && taken <= limit();) {
       if (admits(waiter->worker, waiter->largest, taken)) {
@@ -148,10 +178,19 @@ bool SaveCredit::admits(WorkerId worker, uint64_t largest, uint64_t taken_from_a
   if (const auto own = to_fill_.find(raw(worker)); own != to_fill_.end()) {
     taken += own->second - std::min(own->second, limit() / 2);
   }
-  for (auto each = to_wait_.begin(); each != to_wait_.end() && each->first <= largest; ++each) {
-    taken += each->second;
+  return taken + bytes_up_to(largest, to_wait_) + bytes_up_to(largest, stalled_) <= limit();
+}
+
+bool SaveCredit::admits_again(const Waiter& waiter) const {
+  return bytes_to_send() + bytes_up_to(waiter.largest, stalled_) <= limit();
+}
+
+uint64_t SaveCredit::bytes_up_to(uint64_t largest, const Account& by_charge) {
+  uint64_t bytes = 0;
+  for (auto each = by_charge.begin(); each != by_charge.end() && each->first <= largest; ++each) {
+    bytes += each->second;
   }
-  return taken <= limit();
+  return bytes;
 }
 
 }  // namespace poolkv::owner

@@ -34,6 +34,9 @@ class SaveCredit {
 
   // Calls `done` once there is credit left, which may be at once. First come, first served.
   void enter(const Deadline& deadline, std::span<const uint32_t> sizes, Done done);
+  // For writes whose slots have ceased to count. They have their room, so they go before the line,
+  // and wait only for other puts.
+  void enter_again(std::span<const uint32_t> sizes, Done done);
   // May let others out of the line.
   bool would_wait_beyond(Duration patience, WorkerId worker, std::span<const uint32_t> sizes);
 
@@ -43,6 +46,7 @@ class SaveCredit {
   [[nodiscard]] Share take_to_fill(WorkerId worker, uint32_t size);
   // A block that waits for room holds back only those at least as large, which would wait too.
   [[nodiscard]] Share take_to_wait(uint32_t size);
+  [[nodiscard]] Share take_for_silent_targets(uint32_t size);  // Likewise: they may lack room.
   [[nodiscard]] Share take_to_send(uint32_t size);
   // The value has been saved, or was there.
   void note_delivered(uint32_t size);
@@ -50,7 +54,7 @@ class SaveCredit {
   // Of a write that came now, and could pass nobody.
   Duration expected_wait() const;
   uint64_t bytes_to_send() const { return to_send_.empty() ? 0 : to_send_.begin()->second; }
-  bool has_line() const { return !line_.empty(); }
+  bool has_line() const { return !line_.empty() || !returning_.empty(); }
   // While nothing can be committed or evicted, writes would only take the room that reads need.
   bool is_shut() const { return links_.are_all_failing_over(); }
   void poll();
@@ -67,6 +71,9 @@ class SaveCredit {
   };
   using Line = std::list<Waiter>;
 
+  static Waiter waiter_for(std::span<const uint32_t> sizes, Done done);
+  static uint64_t bytes_up_to(uint64_t largest, const Account& by_charge);
+  bool admits_again(const Waiter& waiter) const;
   Share take(Account& account, uint64_t entry, uint32_t size);
   Line::iterator leave(Line::iterator waiter, bool in_time);
   void measure();
@@ -81,9 +88,11 @@ class SaveCredit {
   const uint64_t most_;
   Account to_fill_;  // By worker.
   Account to_wait_;  // By charge.
+  Account stalled_;  // Likewise.
   Account to_send_;  // In one entry.
 
   Line line_;
+  Line returning_;
   uint64_t bytes_in_line_ = 0;
   Time line_began_;
   bool may_move_ = false;
