@@ -23,6 +23,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bugs 1441, 1448 and 1449: reads into buffers needed room in the pool](1441-1448-1449-reads-and-room.md)
 - [Bug 1500: a killed `poolkv-disk` is not replaced](1500-killed-disk-process.md)
 - [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
+- [Bug 1616: a disk that is smaller than its pool bounds what its owner holds](1616-a-small-disk-bounds-its-pool.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
@@ -574,7 +575,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug K55: `kept-storm` could end without a verdict](K55-a-storm-without-a-verdict.md)
 - [Bug K60: a rotten copy stayed on a disk](K60-a-slow-scrub.md)
 - [Bug N1: `--fresh` dropped a kept pool with its last copies](N1-fresh-drops-a-kept-pool.md)
-- [Bug N19: a disk that was smaller than its pool bounded what its owner held](N19-a-small-disk-bounds-its-pool.md)
 - [N32: the fuzzer of the disk's index had its own rule for bounds](N32-the-index-fuzzers-own-rule.md)
 - [Bug N6: `erase-disks` left the values' bytes on the disk](N6-erased-disks-keep-their-bytes.md)
 - [N7: a sealed link kept its keys for life](N7-keys-for-life.md)

@@ -77,7 +77,6 @@ Safeguard named(std::string_view name) {
       {"trust-disk-again", Safeguard::kTrustDiskAgain},
       {"keep-rows-of-pool", Safeguard::kKeepRowsOfPool},
       {"charge-unwritten", Safeguard::kChargeUnwritten},
-      {"bound-no-pool", Safeguard::kBoundNoPool},
       {"lift-charge", Safeguard::kLiftCharge},
       {"retain-formers", Safeguard::kRetainFormers},
       {"await-sync", Safeguard::kAwaitSync},

@@ -132,7 +132,6 @@ enum class Safeguard {
   kScrubDisk,          // Every copy there is checked now and then.
   kChargeUnwritten,    // A copy that is only in memory has its room there,
   kLiftCharge,         // but a disk that has failed holds up no put.
-  kBoundNoPool,        // Nor does one that is smaller than its pool.
   kReserveForPins,     // Nothing new takes the pool's room for pins that are only on the disk.
   kYieldFoundRows,     // Unclaimed rows give way to a pin,
   kSpareFoundPins,     // once their shard has said that they are none.

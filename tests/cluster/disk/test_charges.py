@@ -15,7 +15,6 @@ from reboots import (
     boot,
     contents,
     cut_power,
-    put_on_disks,
     roll,
     shut_down,
     start_with_disks,
@@ -47,51 +46,46 @@ def power_off_masters_first(fleet: Cluster) -> None:
 
 
 @pytest.mark.parametrize("limit", ["0", "1B"])
-def test_a_disk_as_large_as_its_pool_keeps_the_newest_values(
+def test_a_disk_smaller_than_its_pool_keeps_the_newest_values(
     start_cluster: Start, limit: str
 ) -> None:
-    fleet = start_with_disks(start_cluster, "32MiB", owners=1, flags=f"--disk-write-limit {limit}")
-    blocks = put_blocks(fleet, "key", 200)
-    wait_until(lambda: len(present(fleet, blocks)) < 32 * MIB // BLOCK, "evictions have committed")
+    fleet = start_with_disks(start_cluster, "8MiB", owners=1, flags=f"--disk-write-limit {limit}")
+    blocks = put_blocks(fleet, "key", 100)
+    wait_until(lambda: len(present(fleet, blocks)) < 8 * MIB // BLOCK, "evictions have committed")
     kept = present(fleet, blocks)
     assert list(kept) == list(blocks)[-len(kept) :]
-    assert len(kept) >= 28 * MIB // BLOCK
+    assert len(kept) >= 7 * MIB // BLOCK
     power_off_masters_first(fleet)
     assert contents(fleet.owners[0], kept) == kept
 
 
-def test_a_pin_larger_than_the_disk_is_refused_and_evicts_nothing(start_cluster: Start) -> None:
+def test_a_value_larger_than_the_disk_is_refused_and_evicts_nothing(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "8MiB", owners=1)
     blocks = put_blocks(fleet, "key", 16)
     with pytest.raises(poolkv.Refused):
-        fleet.connect(0).put("large", bytes(9 * MIB), pin=True)
+        fleet.connect(0).put("large", bytes(9 * MIB))
     assert contents(fleet.owners[0], blocks) == blocks
 
 
 @pytest.mark.parametrize("fault", ["hung", "full"])
 def test_a_failed_disk_leaves_the_whole_pool_to_puts(start_cluster: Start, fault: str) -> None:
-    fleet = start_with_disks(start_cluster, "32MiB", owners=1)
+    fleet = start_with_disks(start_cluster, "8MiB", owners=1)
     (owner,), shim = fleet.owners, DiskShim(fleet.dir / "fault")
     owner.restart(shim.command(owner.argv))
     wait_until(
         lambda: owner.is_ready() and metric(owner, 'disk_state{state="working"}'), "it works"
     )
-    old = {f"old {number}": payload(number, BLOCK) for number in range(120)}
-    put_on_disks(fleet, old.items())
     shim.set(fault)
     try:
         put_blocks(fleet, "first", 1)
         wait_until(lambda: not metric(owner, 'disk_state{state="working"}'), "it has failed")
         blocks = put_blocks(fleet, "key", 64)
         assert contents(owner, blocks) == blocks
-        assert present(fleet, old) == old
     finally:
         shim.set(None)
-    wait_until(
-        lambda: len(present(fleet, old | blocks)) < 32 * MIB // BLOCK - 1, "it is charged again"
-    )
-    kept = present(fleet, old | blocks)
-    assert len(kept) >= 28 * MIB // BLOCK
+    wait_until(lambda: len(present(fleet, blocks)) < 8 * MIB // BLOCK, "it is charged again")
+    kept = present(fleet, blocks)
+    assert len(kept) >= 7 * MIB // BLOCK
     power_off_masters_first(fleet)
     assert contents(owner, kept) == kept
 

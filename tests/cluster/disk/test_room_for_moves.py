@@ -6,7 +6,7 @@ from disk_shim import DiskShim
 
 from harness import KIB, MIB, Cluster, Node, metric, payload, put_eventually, run, wait_until
 from known_bugs import known_bug, promise
-from reboots import Start, contents, put_on_disks, shut_down, start_with_disks
+from reboots import Start, boot, contents, put_on_disks, shut_down, start_with_disks
 
 
 def test_a_drain_waits_for_a_disk_that_is_opening(start_cluster: Start) -> None:
@@ -72,6 +72,24 @@ def start_with_one_empty(start_cluster: Start, owners: int, replicas: int) -> Cl
     empty.restart(empty.argv_with("--pool", "64MiB"))
     fleet.tool("wait", empty.name)
     return fleet
+
+
+@known_bug(1616)
+def test_a_small_disk_evicts_nothing_that_a_large_one_has(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    large, small = fleet.owners
+    small.restart(small.argv_with("--disk-size", "1MiB"))
+    wait_until(
+        lambda: small.is_ready() and metric(small, 'disk_state{state="working"}'), "it works"
+    )
+    values = {f"{number}": payload(number, 64 * KIB) for number in range(48)}
+    with fleet.connect(0) as store:
+        for key, value in values.items():
+            put_eventually(store, key, value)
+    shut_down(fleet.owners)
+    boot(fleet.owners)
+    with promise():
+        assert contents(large, values) == values
 
 
 @known_bug("K2")

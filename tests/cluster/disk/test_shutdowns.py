@@ -106,7 +106,7 @@ def test_heirs_that_are_stopped_before_they_join_write_their_pools_out(
     assert contents(fleet.owners[1], values) == values
 
 
-def test_a_small_disk_evicts_nothing_that_a_large_one_has(start_cluster: Start) -> None:
+def test_a_stop_evicts_nothing_from_a_small_disk_beside_a_large_one(start_cluster: Start) -> None:
     fleet = start_with_disks(start_cluster, "64MiB")
     large, small = fleet.owners
     small.restart(small.argv_with("--disk-size", "1MiB"))
@@ -118,10 +118,18 @@ def test_a_small_disk_evicts_nothing_that_a_large_one_has(start_cluster: Start) 
         with fleet.connect(0) as store:
             for key, value in values.items():
                 put_eventually(store, key, value)
+            wait_until(lambda: sum(map(bool, map(store.where, values))) < 16, "1 MiB bounds both")
+            time.sleep(1)  # Until every eviction has committed.
+            kept = {key: value for key, value in values.items() if store.where(key)}
+        assert len(kept) >= 12
         shut_down(fleet.owners)
         boot(fleet.owners)
-        assert contents(large, values) == values
-        assert not {"eviction", "loss", "gap"} & {each["event"] for each in events()}
+        assert contents(large, values) == dict.fromkeys(values) | kept
+        wait_until(
+            lambda: sum(each["event"] == "eviction" for each in events()) == 48 - len(kept),
+            "each of the others is told as an eviction",
+        )
+        assert not {"loss", "gap"} & {each["event"] for each in events()}
 
 
 def test_a_drain_takes_the_place_of_a_holder_that_has_shut_down(start_cluster: Start) -> None:

@@ -672,60 +672,27 @@ class ADiskSmallerThanItsPool : public DiskTier {
 };
 
 TEST_F(ADiskSmallerThanItsPool, RefusesPinsThatItCouldNotWrite) {
-  while (put(++last_, /*pin=*/true) == Outcome::kApplied) {
+  while (const std::optional<protocol::Commit> slot = rig_.reserve(key(++last_), kSize)) {
+    protocol::Commit pin = *slot;
+    pin.pin = true;
+    rig_.call(0, pin);
     ASSERT_LE(last_, kFit);
   }
   rig_.pass(1s);
   EXPECT_GE(report().disk->copies, kFit - 1);
   EXPECT_EQ(count_readable(), last_ - 1);
-  EXPECT_EQ(put(last_), Outcome::kApplied) << "the pool still has room";
 }
 
-TEST_F(ADiskSmallerThanItsPool, KeepsNoFormerHolderWaiting) {
-  put_more(kFit * 7 / 4);
-  rig_.drive(0) = MemoryDrive(kFit / 4 * kSize);
-  rig_.restart(0);
-  rig_.pass(30s);
-  EXPECT_TRUE(rig_.owner(0).is_ready(rig_.now()));
-  EXPECT_EQ(count_readable(), last_);
-}
-
-// Bug N19.
-TEST_F(ADiskSmallerThanItsPool, EvictsNothingThatThePoolCouldHold) {
-  ASSERT_EQ(put(++last_, /*pin=*/true), Outcome::kApplied);
-  put_more(kFit * 3 / 2);
-  EXPECT_EQ(report().evictions, 0);
-  EXPECT_NE(rig_.drive(0).row_of(key(1)), nullptr);
-  EXPECT_NE(rig_.drive(0).row_of(key(last_)), nullptr) << "it has the pins and the newest";
-  EXPECT_EQ(count_readable(), last_);
-}
-
-TEST_F(DiskTier, AFullOneBoundsNothingOnceItHasFailed) {
-  put_more(kOnADisk);
+TEST_F(ADiskSmallerThanItsPool, BoundsNothingOnceItHasFailed) {
   rig_.drive(0).set_full(true);
   rig_.drive(1).set_full(true);
-  put_more(1);
-  const uint64_t before = report().evictions + report(1).evictions;
-  put_more(kInAPool / 2);
-  EXPECT_EQ(report().evictions + report(1).evictions, before);
+  put_more(kFit * 3 / 2);
+  EXPECT_EQ(count_readable(), last_);
 }
 
-// Values that are only on the disks take half of those, so the disks fill before the pools do.
-class AnUnwrittenFlood : public DiskTier {
+class AnUnwrittenFlood : public ADiskSmallerThanItsPool {
  protected:
   static constexpr uint64_t kCalm = 8;
-  static constexpr uint64_t kFit = kInAPool / 2;
-
-  AnUnwrittenFlood() : DiskTier(2, /*has_keepers=*/false, kInAPool) {
-    use_with_quota("resident", kFit + 1);
-    last_ = kOnADisk;
-    put_more(kFit);
-    last_ = 0;
-    for (const size_t host : {0, 1}) {
-      rig_.restart(host);
-      rig_.pass(3s);
-    }
-  }
 
   // Of the values that a calm tenant has put before. Only the flood's first value gets a row.
   uint64_t count_spared(uint64_t calm_quota, uint32_t last_size) {
@@ -740,7 +707,6 @@ class AnUnwrittenFlood : public DiskTier {
       rig_.call(0, rig_.reserve(key(++last_), last_size).value());
       rig_.pass(300ms);
     }
-    EXPECT_GT(report().evictions + report(1).evictions, 0);
     last_ = kCalm;
     return count_readable();
   }

@@ -123,16 +123,15 @@ TEST_F(HardStops, AnUndecidedCopyIsLeftOnTheDiskForTheSuccessorToClaim) {
   expect_all_on_closed_disk(1);
 }
 
-// They are as large as the pools, which is the least that has room for every copy.
-class HardStopsOnFullDisks : public HardStops {
+class HardStopsOnSmallDisks : public HardStops {
  protected:
-  HardStopsOnFullDisks() : HardStops(2, /*has_keepers=*/false, Rig::kPoolBytes) {}
+  HardStopsOnSmallDisks() : HardStops(2, /*has_keepers=*/false, Rig::kPoolBytes / 2) {}
 };
 
-TEST_F(HardStopsOnFullDisks, WhatTheyCannotHoldIsEvictedBeforehand) {
-  put_more(kInAPool * 3 / 2);
+TEST_F(HardStopsOnSmallDisks, WhatTheyCannotHoldIsEvictedBeforehand) {
+  put_more(kInAPool * 3 / 4);
   const uint64_t before = count_readable();
-  EXPECT_GT(before, kInAPool / 2);
+  EXPECT_GT(before, kInAPool / 4);
   stop_both();
   ASSERT_TRUE(both_go(30s));
   rig_.restart(0, {});
@@ -141,36 +140,16 @@ TEST_F(HardStopsOnFullDisks, WhatTheyCannotHoldIsEvictedBeforehand) {
   EXPECT_EQ(count_readable(), before);
 }
 
-TEST_F(HardStopsOnFullDisks, AVictimIsWrittenAfterAllIfItsEvictionIsNeverAnswered) {
+TEST_F(HardStopsOnSmallDisks, AVictimIsWrittenAfterAllIfItsEvictionIsNeverAnswered) {
   write_nothing_more();
-  put_more(kInAPool * 3 / 2);
+  put_more(kInAPool * 3 / 4);
   rig_.set_latency(0, 1h);
+  ASSERT_TRUE(rig_.reserve(key(++last_), kSize));
   const owner::DiskCharge& charge = rig_.owner(0).copies().disk_charge();
-  for (int tries = 0; tries < 4 && charge.unwritten_pages(owner::DiskCharge::Kind::kEvicting) == 0;
-       ++tries) {
-    ASSERT_TRUE(rig_.reserve(key(++last_), kSize));
-  }
   ASSERT_GT(charge.unwritten_pages(owner::DiskCharge::Kind::kEvicting), 0);
   ASSERT_FALSE(goes(0, 100ms));
   lose_masters(0);
   EXPECT_TRUE(goes(0, 30s));
-}
-
-class HardStopsOnSmallDisks : public HardStops {
- protected:
-  HardStopsOnSmallDisks() : HardStops(2, /*has_keepers=*/false, Rig::kPoolBytes / 2) {}
-};
-
-TEST_F(HardStopsOnSmallDisks, EvictOnlyWhatTheyCannotWrite) {
-  put_more(kInAPool * 3 / 4);
-  ASSERT_EQ(count_readable(), last_);
-  stop_both();
-  ASSERT_TRUE(both_go(30s));
-  rig_.restart(0, {});
-  rig_.restart(1, {});
-  rig_.pass(5s);
-  EXPECT_GE(count_readable(), kInAPool / 2 - 1);
-  EXPECT_TRUE(rig_.owner(0).is_ready(rig_.now()) && rig_.owner(1).is_ready(rig_.now()));
 }
 
 // The parameter is a seed.

@@ -12,9 +12,7 @@ PinRoom::Promise PinRoom::promise(uint32_t size) {
   const uint64_t usable = pool_bytes_ - pool_bytes_ / kPoolPerSlackForPins;
   const bool shuts_out_others =
       awaited_bytes() > 0 && taken + wanted > usable && enforced(Safeguard::kReserveForPins);
-  const bool is_beyond_disk =
-      charge_.is_smaller_than_pool() && !charge_.takes_pin(size, promised_ / kDiskPageBytes);
-  if (!is_known() || shuts_out_others || is_beyond_disk || taken >= allowed_) {
+  if (!is_known() || shuts_out_others || taken >= allowed_) {
     return {};
   }
   promised_ += wanted;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "owner/core/context.h"
-#include "owner/core/disk/disk_charge.h"
+#include "owner/core/disk/disk_copies.h"
 
 namespace poolkv::owner {
 
@@ -10,8 +10,7 @@ namespace poolkv::owner {
 //
 // A pin must always fit the pool, so those that are not in memory yet keep their room: the
 // predecessors' that the shards still owe, and this run's that are only on its disk. Beyond that,
-// new pins stop at the root's allowance, and at the size of a disk that is smaller than the pool.
-// Repairs go by their leaders' orders instead.
+// new pins stop at the root's allowance. Repairs go by their leaders' orders instead.
 class PinRoom {
  private:
   struct Release {
@@ -23,8 +22,8 @@ class PinRoom {
   // It must last until this owner has heard of the pin, or that there will be none.
   using Promise = std::unique_ptr<PinRoom, Release>;
 
-  PinRoom(uint64_t pool_bytes, const Space& space, const DiskCopies& disk, const DiskCharge& charge)
-      : pool_bytes_(pool_bytes), space_(space), disk_(disk), charge_(charge) {}
+  PinRoom(uint64_t pool_bytes, const Space& space, const DiskCopies& disk)
+      : pool_bytes_(pool_bytes), space_(space), disk_(disk) {}
 
   // Null if there is no room.
   [[nodiscard]] Promise promise(uint32_t size);
@@ -42,7 +41,6 @@ class PinRoom {
   const uint64_t pool_bytes_;
   const Space& space_;
   const DiskCopies& disk_;
-  const DiskCharge& charge_;
   uint64_t owed_ = 0;
   bool is_owed_known_ = false;
   uint64_t allowed_ = protocol::PinAllowance().bytes;

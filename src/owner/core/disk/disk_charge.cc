@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "base/sabotage.h"
-
 namespace poolkv::owner {
 
 void DiskCharge::set(SlotId slot, uint32_t pages, Kind kind) {
@@ -13,15 +11,10 @@ void DiskCharge::set(SlotId slot, uint32_t pages, Kind kind) {
   largest_ = std::max(largest_, pages);
 }
 
-uint64_t DiskCharge::room_with(uint32_t largest_pages) const {
+uint64_t DiskCharge::capacity_with(uint32_t largest_pages) const {
   const uint64_t gaps = std::max<size_t>(rows_.drives_in_service(), 1) - 1;
   const uint64_t pages = rows_.pages();
   return pages - std::min(pages, gaps * (std::max(largest_pages, 1U) - 1));
-}
-
-uint64_t DiskCharge::capacity_with(uint32_t largest_pages) const {
-  return is_smaller_than_pool() && enforced(Safeguard::kBoundNoPool) ? pool_pages_ + headroom()
-                                                                     : room_with(largest_pages);
 }
 
 uint64_t DiskCharge::total() const {
@@ -42,12 +35,8 @@ bool DiskCharge::has_room_for(uint32_t size, uint64_t cleared_pages) const {
   return total() + pages_for(size) + more_gaps <= *limit_ + cleared_pages && could_hold(size);
 }
 
-bool DiskCharge::could_hold(uint32_t size) const {
-  return !limit_ || pinned_pages() + pages_for(size) <= capacity_with(pages_for(size));
-}
-
-bool DiskCharge::fits_beside_pins(uint32_t size, uint64_t more_pinned_pages) const {
-  return pinned_pages() + more_pinned_pages + pages_for(size) <= room_with(pages_for(size));
+bool DiskCharge::fits_beside_pins(uint32_t size) const {
+  return pinned_pages() + pages_for(size) <= capacity_with(pages_for(size));
 }
 
 void DiskCharge::impose() {

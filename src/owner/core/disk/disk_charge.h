@@ -10,17 +10,13 @@ namespace poolkv::owner {
 // asking a master. Each value that this owner holds or offers is charged its pages once: by its row
 // if it has one, and otherwise by its slot in the pool. DiskEvictor keeps the sum within the disk.
 //
-// A disk that is smaller than its pool cannot promise that, and must not bound what the pool holds.
-// Its charge may rise to the pool's size, and a stop gives up what it cannot write.
-//
 // This is only counting, so no put waits for the drive.
 class DiskCharge {
  public:
   // What is to become of a copy that has no row.
   enum class Kind : uint8_t { kOrdinary, kPinned, kEvicting };
 
-  DiskCharge(const DiskCopies& rows, uint64_t pool_bytes)
-      : rows_(rows), pool_pages_(pool_bytes / kDiskPageBytes) {}
+  explicit DiskCharge(const DiskCopies& rows) : rows_(rows) {}
 
   static uint32_t pages_for(uint32_t size) { return std::max(padded_pages_for(size), 1U); }
 
@@ -29,7 +25,6 @@ class DiskCharge {
   uint64_t unwritten_pages(Kind kind) const { return unwritten_[raw(kind)]; }
   uint64_t pinned_pages() const { return rows_.pinned_pages() + unwritten_pages(Kind::kPinned); }
   uint64_t total() const;
-  bool is_smaller_than_pool() const { return rows_.pages() < pool_pages_; }
   // What the drives in service are sure to take. A value lies on one, so each but the last may be
   // left with a gap that is just too small for the largest.
   uint64_t capacity() const { return capacity_with(largest_); }
@@ -39,13 +34,8 @@ class DiskCharge {
   // Whether a new copy may be taken now, if so many of the charged pages are free for the asking.
   bool has_room_for(uint32_t size, uint64_t cleared_pages) const;
   // Whether evictions could make that room.
-  bool could_hold(uint32_t size) const;
-  // Whether the drives in service could take it, beside the pins and so many more of their pages.
-  bool fits_beside_pins(uint32_t size, uint64_t more_pinned_pages = 0) const;
-  // Only a disk that is whole, and has known room, refuses a pin that it could not write.
-  bool takes_pin(uint32_t size, uint64_t promised_pages = 0) const {
-    return !limit_ || !rows_.are_all_in_service() || fits_beside_pins(size, promised_pages);
-  }
+  bool could_hold(uint32_t size) const { return !limit_ || fits_beside_pins(size); }
+  bool fits_beside_pins(uint32_t size) const;
 
   // Every copy is taken, until `impose` is called. It begins so.
   void lift() { limit_.reset(); }
@@ -64,11 +54,9 @@ class DiskCharge {
     Kind kind{};
   };
 
-  uint64_t room_with(uint32_t largest_pages) const;
   uint64_t capacity_with(uint32_t largest_pages) const;
 
   const DiskCopies& rows_;
-  const uint64_t pool_pages_;
   SlotTable<Share> shares_;
   std::array<uint64_t, raw(Kind::kEvicting) + 1> unwritten_{};
   std::optional<uint64_t> limit_;

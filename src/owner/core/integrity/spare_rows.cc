@@ -41,13 +41,7 @@ bool SpareRows::may_replace(const DiskCopy& spare, const DiskCopy& copy) const {
 bool SpareRows::try_settle(DiskCopy& spare) {
   DiskCopy* copy = disk_.find(spare.row.value.id);
   if (copy == nullptr) {
-    // It has yet to be written again. But a small disk may lack room for that, and keeps no more of
-    // the value than of any other that it has skipped.
-    if (copies_.disk_charge().is_smaller_than_pool() && tier_.write_behind().unwritten() == 0 &&
-        tier_.drive(spare.drive).is_fit() && disk_.most_free_pages() < spare.pages()) {
-      disk_.end(spare);
-    }
-    return true;
+    return true;  // It has yet to be written again.
   }
   if (is_bad(*copy)) {
     return !may_replace(spare, *copy) || try_check(spare);
