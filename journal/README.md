@@ -6,7 +6,7 @@ and the choice. [baseline](baseline.md) is where the measurements start.
 | About | Entries |
 |---|---|
 | The protocol | [commit, then revoke](commit-then-revoke.md), [simpler than planned](simpler-than-planned.md), [a master's rejoin](rejoin.md), [origins](origins.md), [twin masters](twin-masters.md), [which disk is a master](disk-identity.md), [lost disks](lost-disks.md), [the roll call](roll-call.md), [bad copies](bad-copies.md), [quorum reads](quorum-reads.md), [the retry budget](retry-budget.md) |
-| Finding bugs | [the simulator](simulator.md), [the independent check](independent-check.md), [the closing check](closing-check.md), [missed evictions](missed-evictions.md), [every call, and an operator](every-call-and-operator.md), [reading](review.md), [flaky tests](flaky-tests.md), [a shorter cycle](the-cycle.md), [fuzzers](fuzzers.md), [races](races.md), [loosened checks](loosened-checks.md), [changed tests](changed-tests.md), [the tests that the roll call replaced](recovery-tests.md), [the check of 0.4](check-of-0.4.md), [what its release had to show](release-0.4.md), [that of runs, drives and cards](check-of-runs.md), [that of the release](check-of-release-0.4.md), [trying to break durability](attacks-on-durability.md), [its changed tests](changed-tests-of-durability.md), [what has no fix](no-fix.md), [those of clients and upgrades](changed-tests-of-clients-and-upgrades.md), [those of runs, drives and cards](changed-tests-of-runs.md) |
+| Finding bugs | [the simulator](simulator.md), [the independent check](independent-check.md), [the closing check](closing-check.md), [missed evictions](missed-evictions.md), [every call, and an operator](every-call-and-operator.md), [reading](review.md), [flaky tests](flaky-tests.md), [a shorter cycle](the-cycle.md), [fuzzers](fuzzers.md), [races](races.md), [loosened checks](loosened-checks.md), [changed tests](changed-tests.md), [the tests that the roll call replaced](recovery-tests.md), [the check of 0.4](check-of-0.4.md), [what its release had to show](release-0.4.md), [that of runs, drives and cards](check-of-runs.md), [that of the release](check-of-release-0.4.md), [trying to break durability](attacks-on-durability.md), [its changed tests](changed-tests-of-durability.md), [what has no fix](no-fix.md), [those of clients and upgrades](changed-tests-of-clients-and-upgrades.md), [those of runs, drives and cards](changed-tests-of-runs.md), [those of 0.5](changed-tests-of-0.5.md) |
 | The worker's side | [a local hit](local-hit.md), [asking the owner](asking-the-owner.md), [the pool's memory](pool-memory.md), [Python](python-client.md), [the caller's memory](callers-memory.md), [trusting memory](trusting-memory.md), [streaming restores](streaming-restores.md), [one pass for each copy](one-pass.md), [writing in place](writing-in-place.md), [engines](engines.md), [vLLM's connector](vllm-connector.md), [its models](vllm-models.md), [its waits](vllm-waits.md), [copies for a GPU](gpu-copies.md), [who shares](who-shares.md), [routers and namespaces](routers.md), [naming weights](naming-weights.md), [checking them](checking-weights.md), [its review](weights-review.md), [the engines' versions](engine-versions.md), [saving after a failed load](saving-after-a-failed-load.md), [awaited calls](awaited-calls.md), [equal builds](equal-builds.md), [naming inputs](naming-inputs.md) |
 | Moving bytes | [direct restores](direct-restores.md), [backlogs](backlogs.md), [long restores and crowds](long-restores.md), [waiting for cores](waiting-for-cores.md), [busy cores](busy-cores.md), [a restore's critical path](critical-path.md), [sending values](sending-values.md), [striping](striping.md), [waiting for sockets](waiting-for-sockets.md), [congestion control](congestion-control.md), [small behind large](small-behind-large.md), [slow sources](slow-sources.md), [fan-out](fan-out.md), [warm links](warm-links.md), [a calm stampede](stampede.md) |
 | Full pools | [full pools, again](space.md), [a window for restores](window.md), [scattered pins](scattered-pins.md), [allocator](allocator.md), [eviction](eviction.md), [out of turn](out-of-turn.md), [large after small](large-after-small.md), [placement](placement.md), [zones](zones.md), [repair in batches](repair.md), [overload](overload.md), [one credit for saves](credit.md), [room for pins](room-for-pins.md) |

@@ -177,14 +177,14 @@ def check_waits(fleet: Cluster, owners: list[Node], words: str) -> None:
     for owner in owners:
         assert "a keeper that this run cannot see" in owner.log()
         assert "joined the fleet" not in owner.log()
-    is_on_record = "the former --socket and --keeper" not in owners[0].log()
     for owner in fleet.owners:
         owner.crash()
     owners[0].forget_log()
     for owner in fleet.owners:
         wait_until(partial(has_left_its_ports, owner), "its container has ended too")
         owner.restart()
-    if not is_on_record and "--disk" in owners[0].argv:
+    is_from_0_3 = Path(fleet.keepers[0].argv[0]).parent.samefile(RELEASES["0.3"] / "bin")
+    if is_from_0_3 and "--disk" in owners[0].argv:  # The root has no keeper on record.
         say_that_no_other_keeper_has_its_pool(owners[0])
     assert contents(fleet.owners[0], PINS) == PINS
 

@@ -23,7 +23,13 @@ sys.stdout.buffer.write(b"".join(buffers))
 @pytest.mark.parametrize("client", ["0.4", "newest"])
 @pytest.mark.parametrize(
     ("newer", "links"),
-    [("holder", "plain"), ("reader", "plain"), ("reader", "sealed"), ("fleet", "sealed")],
+    [
+        ("holder", "plain"),
+        ("reader", "plain"),
+        ("fleet", "plain"),
+        ("reader", "sealed"),
+        ("fleet", "sealed"),
+    ],
 )
 def test_a_worker_of_either_release_is_lent_a_link(
     start_cluster: Start, newer: str, links: str, client: str

@@ -80,8 +80,11 @@ def test_the_masters_disks_of_0_1_open(start_cluster: Start, was_reset: bool) ->
     assert contents(fleet.owners[1], PINS) == PINS
 
 
-def test_the_values_of_0_1_come_by_way_of_0_3_and_0_4(start_cluster: Start) -> None:
-    fleet = start_0_1_with_pins(start_cluster, was_reset=True)
+@pytest.mark.parametrize("was_reset", [False, True])
+def test_the_values_of_0_1_come_by_way_of_0_3_and_0_4(
+    start_cluster: Start, was_reset: bool
+) -> None:
+    fleet = start_0_1_with_pins(start_cluster, was_reset)
     for owner in fleet.owners:
         owner.terminate()
         start_as(RELEASE_0_3 / "bin", [owner])

@@ -26,8 +26,9 @@ StartCluster = Callable[..., Cluster]
 
 OLD_TOOL = str(RELEASED_BIN / "poolkv")
 KEYS = [f"key {index}" for index in range(200)]
-# As release 0.3 words it.
+# As release 0.3 words them.
 LATER_WIRE = "this program is too old: it speaks format 12 at most, and the fleet needs 13"
+LATER_DISK = "has format 13, and this program reads only format 10 to 12"
 
 OLD_WORKER = """
 import poolkv, sys
@@ -60,6 +61,10 @@ def check_values(cluster: Cluster, version: str = "") -> None:
         assert all(read(store, key) == payload(key + version, KIB) for key in KEYS)
 
 
+def files_of(master: Node) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in master.data_dir.rglob("*") if path.is_file()}
+
+
 def test_either_tool_serves_a_mixed_fleet_and_no_finish_ends_the_way_back(
     start_cluster: StartCluster,
 ) -> None:
@@ -88,6 +93,10 @@ def test_a_new_fleet_refuses_programs_of_0_3_and_serves_workers_of_0_4(
     restart_as(BIN, cluster, witness)
     owner.terminate()
     master.terminate()
+    before = files_of(master)
+    use_programs(master, RELEASE_0_3 / "bin")
+    assert LATER_DISK in complaint(*master.argv)
+    assert files_of(master) == before
     shutil.rmtree(master.data_dir)
 
     for node in (owner, master):
