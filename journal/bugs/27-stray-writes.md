@@ -138,3 +138,12 @@ A client of 0.2, with one owner that does not trust its memory, on a busy machin
 | `get` of 4 KiB | 1, 1, 1 µs | 27, 27, 102 µs |
 
 **Closed in 0.4,** which [refuses programs before 0.3](../old-programs.md). `test_older_clients.py` and `test_stored_data.py` show that.
+
+## Still open: a host that trusts its memory
+
+**Found by** a tester who tried to refute [the verdict that it has no fix](../no-fix.md).
+
+With ECC an owner trusts its memory by default, and its workers verify no view. ECC does not see a stray write. So views show the changed bytes
+until the scrub, or a call that copies, finds them. `--trust-memory no` ends that, but as the default it would end the local hit of 20 µs.
+
+**Test.** `test_no_view_shows_a_stray_write_on_a_host_with_ecc` is expected to fail.

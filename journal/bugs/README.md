@@ -6,6 +6,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 
 ## Open
 
+- [Bug 27: one worker's stray write changed another's value](27-stray-writes.md)
 - [Bug 43: masters that were equally starved passed their groups round](43-groups-go-round.md)
 - [Bug 59: in its caller's process, vLLM's reset waits for poolkv](59-reset-waits-in-the-callers-process.md)
 - [Bug 130: a client that copies can hold two thirds of a pool](130-a-second-budget.md)
@@ -16,6 +17,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 684: a host with a bad disk did not power off without masters](684-a-bad-disk-keeps-its-host-on.md)
 - [Bug 704: a drain evicted from full disks beside an empty one](704-drains-ignore-disks.md)
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
+- [Bug 903: the manual's way to save large values saved later bytes](903-a-save-on-a-thread.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
@@ -58,7 +60,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 25: servers that rotated their keys differently shared blocks](25-longrope.md)
 - [Bug 26, in vLLM: weights that were written with no call poisoned other servers](26-direct-writes-in-vllm.md)
 - [Bug 26, in SGLang: weights that were written with no request were never noticed](26-sglang-direct-writes.md)
-- [Bug 27: one worker's stray write changed another's value](27-stray-writes.md)
 - [Bug 28: a tensor or an array was left on recycled bytes](28-released-memoryviews.md)
 - [Bug 29: a flood of reads or saves wedged an owner](29-floods-wedge-an-owner.md)
 - [Bug 30: a long chain was restored once, and then gave nothing](30-second-long-restore.md)
@@ -404,7 +405,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 896: unclaimed pins whose reads have failed never move](896-unreadable-pins-never-move.md)
 - [Bug 901: a smaller `pool` dropped the kept pool](901-a-smaller-pool.md)
 - [Bug 902: copies behind a dead data card still counted](902-a-dead-data-card.md)
-- [Bug 903: the manual's way to save large values saved later bytes](903-a-save-on-a-thread.md)
 - [Bug 904: a host that is full of pins reads no remote value](904-a-host-full-of-pins-reads-nothing.md)
 - [Bug 905: control links that lost large packets stopped all puts](905-large-packets-to-masters.md)
 - [Bugs 906, 907 and 917: renewed certificates were ignored](906-renewed-certificates.md)

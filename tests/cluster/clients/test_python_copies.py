@@ -13,6 +13,7 @@ import pytest
 
 import poolkv
 from harness import KIB, MIB, PATIENCE, Cluster, metric, payload, read, worker
+from known_bugs import known_bug, promise
 
 Start = Callable[..., Cluster]
 
@@ -191,7 +192,7 @@ def test_no_array_can_change_a_slot_whose_commit_is_awaited(
 def test_a_blocking_call_on_another_thread_has_its_buffers_until_it_returns(
     cluster: Cluster, store: poolkv.Client, key: str
 ) -> None:
-    """A limit: to cancel `asyncio.to_thread` stops only the wait, and the call cannot know."""
+    """To cancel `asyncio.to_thread` stops only the wait."""
     buffer, is_lent = bytearray(b"given"), threading.Event()
 
     def lend() -> Any:
@@ -210,6 +211,32 @@ def test_a_blocking_call_on_another_thread_has_its_buffers_until_it_returns(
 
     asyncio.run(cancel())
     assert read(store, key) == b"given"
+
+
+@known_bug(903)
+def test_a_cancelled_write_on_a_thread_saves_no_later_bytes(
+    cluster: Cluster, store: poolkv.Client, key: str
+) -> None:
+    """A save copies nothing until its owner has answered."""
+    buffer, has_begun = bytearray(b"given"), threading.Event()
+
+    def save() -> None:
+        has_begun.set()
+        store.save([key], [buffer], PATIENCE)
+
+    async def cancel_and_reuse() -> None:
+        with cluster.owners[0].paused():
+            task = asyncio.create_task(asyncio.to_thread(save))
+            assert await asyncio.to_thread(has_begun.wait, PATIENCE)
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+            buffer[:] = b"later"
+
+    asyncio.run(cancel_and_reuse())  # This waits for the thread.
+    saved = read(store, key)
+    with promise():
+        assert saved in (b"given", None)
 
 
 SAVING_WHAT_IS_THERE = """

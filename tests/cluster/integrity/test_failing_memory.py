@@ -26,6 +26,7 @@ from harness import (
     spoil,
     wait_until,
 )
+from known_bugs import known_bug, promise
 
 VALUES = {"first": payload(1, 100), "large": payload(2, 3 * MIB + 1), "last": payload(3, 8)}
 KEYS = list(VALUES)
@@ -147,6 +148,16 @@ def test_the_first_sign_of_failing_memory_ends_the_trust(start, tmp_path, trust,
         assert isinstance(store.get_many_into(["last"], [bytearray(8)])[0], poolkv.Retry)
     wait_until(lambda: metric(owner, "trusts_memory") == 0, "the trust has ended")
     assert {key: read(store, key) for key in KEYS} == VALUES
+
+
+@known_bug(27)
+def test_no_view_shows_a_stray_write_on_a_host_with_ecc(start, tmp_path):
+    """Such a host trusts its memory by default, but ECC does not see the write."""
+    owner, store = start("auto", f"--edac-dir {mock_edac(tmp_path, ['SECDED', 'SECDED'])}")
+    spoil(owner, store, "first")
+    shown = read(store, "first")
+    with promise():
+        assert shown == VALUES["first"]
 
 
 # Runs a program whose every sendfile fails with EIO, as that of a poisoned page does.
