@@ -26,6 +26,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1500: a killed `poolkv-disk` is not replaced](1500-killed-disk-process.md)
 - [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
 - [Bug 1616: a disk that is smaller than its pool bounds what its owner holds](1616-a-small-disk-bounds-its-pool.md)
+- [Bug 1621: closed drives that have missed runs can still need an order](1621-closed-drives-that-took-turns.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)

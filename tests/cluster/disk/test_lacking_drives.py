@@ -1,8 +1,10 @@
 """An owner starts without a drive, or on a blank folder, and gets its own back later."""
 
 import shutil
+import time
 
 from harness import KIB, Cluster, Node, metric, payload, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 
 OLD = {f"old {number}": payload(number, 64 * KIB) for number in range(8)}
@@ -68,4 +70,31 @@ def test_a_closed_drive_that_has_missed_runs_needs_no_order(start_cluster: Start
         wait_until(lambda: lacks_a_drive(fleet), "the second drive is missed")
     reboot_all(with_both)
     fleet.tool("wait")
+    assert contents(owner, OLD) == OLD
+
+
+@known_bug(1621, by_a_race=True)
+def test_nor_do_closed_drives_that_have_taken_turns(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB", owners=1)
+    (owner,) = fleet.owners
+    second = str(fleet.dir / "second")
+    with_first, with_second = owner.argv, owner.argv_with("--disk", second)
+    with_both = [*with_first, "--disk", second]
+
+    shut_down([owner])
+    owner.restart(with_both)
+    owner.connect().close()
+    wait_until(
+        lambda: metric(owner, f'drive_state{{drive="{second}",state="working"}}'), "two work"
+    )
+    put_on_disks(fleet, OLD.items())
+    for argv in with_first, with_second, with_both:
+        shut_down([owner])
+        cut_power(fleet, fleet.masters)
+        boot(fleet.masters)
+        owner.restart(argv)
+        await_disk(owner)
+        time.sleep(3)  # For the run to label its drives.
+    with promise():
+        wait_until(owner.is_ready, "it has taken its drives back", patience=8)
     assert contents(owner, OLD) == OLD
