@@ -20,8 +20,6 @@ It also moves none, since the copy that would go may be the right one. A copy th
 
 **The cost** is that a read needs all holders, until a silent one is back or removed. At first repair could replace it, which was [bug 978](bugs/978-a-repair-before-the-comparison.md). Before format 13 nothing can be committed, so there the values are served as 0.3 serves them.
 
-Release 0.5 [waits for a holder only where that matters](bugs/978-a-repair-before-the-comparison.md#the-rest-closed-in-05), and [takes the majority of three](bugs/K16-values-that-share-a-checksum.md#three-copies-in-05).
-
 **Zero.** It stood for a missing CRC. One value in four billion really has it, which is one new put in four hours at full rate, and it would have been withheld for ever. So a checksum has a flag for that.
 
 **Rows** on disks and in kept pools are matched by the first CRC alone, as before, and learn the second from the record.

@@ -54,13 +54,3 @@ differ neither is known to be right. And a hit of 0.2 runs only released code.
 
 That was a wrong guess: to compare the holders closes all but damage that every copy shares. [Old values are migrated](../second-crc-migration.md), and [older clients are refused](../old-programs.md).
 **Tests.** `test_second_crcs.py` and `OldValues.*`.
-
-## Three copies, in 0.5
-
-**Found by** listing what the project's own files admit. If one of three copies differed, the value was reported lost, though two agreed.
-
-**Fix.** The majority counts. To commit its CRC would not be enough: a load checks a row only against the row's own hash, and a bad copy that 0.2 has written has a good one. So the shard first revokes the value at the outvoted holder alone, which then disowns the value, and repair makes its copy anew.
-
-**Cost.** Two copies that were damaged alike now outvote a good one. With two copies in all, a difference is still a loss, since both pass the only checksum.
-
-**Test.** `test_two_copies_outvote_a_third`.

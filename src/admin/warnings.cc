@@ -158,8 +158,8 @@ std::vector<std::string> FleetStatus::warnings() const {
   check_masters_zones(*this, found);
   if (lacking_second_crc > 0) {
     found.push_back(fmt::format(
-        "{} values from before release 0.3 lack their second CRC; each gets it once its holders "
-        "have read their copies",
+        "{} values from before release 0.3 lack their second CRC; each gets it once the upgrade is "
+        "finished and all its holders are up",
         lacking_second_crc));
   }
   return found;

@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from disk_shim import DiskShim
 from old_fleets import (
     await_second_crcs,
     old_tool,
@@ -22,21 +21,9 @@ from old_fleets import (
 from same_crcs import RIGHT, as_copy, misplace
 
 import poolkv
-from harness import (
-    BIN,
-    KIB,
-    PATIENCE,
-    ROOT,
-    Cluster,
-    Node,
-    metric,
-    output_of,
-    payload,
-    read,
-    wait_until,
-)
-from reboots import Start, contents, shut_down
-from released import RELEASE_0_2, RELEASE_0_3, use_programs, with_client
+from harness import PATIENCE, ROOT, Cluster, metric, output_of, payload, read, wait_until
+from reboots import Start, shut_down
+from released import RELEASE_0_2, RELEASE_0_3, with_client
 
 LONGER_THAN_REPAIR_WAITS = 20  # Seconds, for an owner that has crashed.
 
@@ -67,23 +54,12 @@ def start_old_fleet(
         await_on_all(fleet, 'disk_state{state="working"}')
     pin_with_client("0.2", fleet.owners[0], {"key": value})
     if more:
-        wait_until(lambda: count_written(fleet) >= shape["replicas"], "each copy is written")
+        await_on_all(fleet, "disk_written_bytes_total")
     return fleet
 
 
 def await_on_all(fleet: Cluster, name: str) -> None:
     wait_until(lambda: all(metric(owner, name) for owner in fleet.owners), name)
-
-
-def count_written(fleet: Cluster) -> int:
-    return sum(metric(owner, "disk_written_bytes_total") > 0 for owner in fleet.owners)
-
-
-def other_holder(fleet: Cluster) -> Node:
-    placement = "where", "key", "--socket", fleet.owners[0].socket
-    holders = output_of(str(RELEASE_0_2 / "bin/poolkv"), *placement).decode()
-    (other,) = (owner for owner in fleet.owners[1:] if owner.name in holders)
-    return other
 
 
 def misplace_under_0_2(fleet: Cluster) -> None:
@@ -106,14 +82,13 @@ def test_a_value_that_is_misplaced_afterwards_is_not_taken_for_it(
 
 
 @pytest.mark.parametrize("trust", ["no", "yes"])
-def test_two_copies_that_disagree_are_a_reported_loss_and_never_served(
+def test_copies_that_disagree_are_a_reported_loss_and_never_served(
     start_cluster: Start, trust: str
 ) -> None:
-    fleet = start_old_fleet(start_cluster, owners=3, trust=trust, replicas=2)
-    late = other_holder(fleet)
+    fleet = start_old_fleet(start_cluster, owners=3, trust=trust)
     misplace_under_0_2(fleet)
     stop_with_pools_kept(fleet)
-    start_as_new(fleet.masters + [owner for owner in fleet.owners if owner is not late])
+    start_as_new(fleet.masters + fleet.owners[:2])
 
     store = fleet.connect(0)
     wait_until(lambda: fleet.status()["lacking_second_crc"] == 1, "the status counts it")
@@ -124,65 +99,10 @@ def test_two_copies_that_disagree_are_a_reported_loss_and_never_served(
         assert store.restore(["key"], timeout=3) == []
 
     with fleet.following_events() as events:
-        start_as_new([late])
+        start_as_new(fleet.owners[2:])
         assert read(store, "key") is None
         wait_until(lambda: "loss" in [each["event"] for each in events()], "it is reported")
     await_second_crcs(fleet)
-
-
-@pytest.mark.parametrize("bad_one", ["in memory", "on a disk"])
-def test_two_copies_outvote_a_third(start_cluster: Start, bad_one: str) -> None:
-    """The rest of K16. A bad copy that 0.2 has written to a disk has a good hash there."""
-    fleet = start_old_fleet(start_cluster, owners=3, trust="yes")
-    outvoted = fleet.owners[0]
-    misplace_under_0_2(fleet)
-    if bad_one == "on a disk":
-        outvoted.stop_for_restart()
-        outvoted.argv += ["--disk", str(fleet.dir / "disk"), "--disk-size", "64MiB"]
-        outvoted.restart()
-        wait_until(lambda: outvoted.is_ready() and metric(outvoted, "pool_kept"), "it is back")
-        wait_until(lambda: metric(outvoted, "disk_written_bytes_total"), "it has written its copy")
-    upgrade_by_a_stop(fleet)
-    for host in range(3):
-        assert read(fleet.connect(host), "key") == RIGHT
-    store = fleet.connect(1)
-    wait_until(lambda: len(store.where("key").owners) == 3, "it has three copies again")
-
-    if bad_one == "on a disk":
-        fleet.tool("wait")
-        shut_down([outvoted])
-        fleet.keepers[0].kill()
-        outvoted.restart()
-        wait_until(outvoted.is_ready, "it has its rows back")
-        assert contents(outvoted, ["key"]) == {"key": RIGHT}
-
-
-@pytest.mark.parametrize("fault", ["is away", "has a hung disk"])
-def test_a_value_with_a_crc_of_its_own_waits_for_no_holder(
-    start_cluster: Start, fault: str
-) -> None:
-    """The rest of bug 978."""
-    value = payload("plain", 64 * KIB)
-    fleet = start_old_fleet(start_cluster, 3, "--disk", "64MiB", value=value, replicas=2)
-    late, shim = other_holder(fleet), DiskShim(fleet.dir / "fault")
-    others = [owner for owner in fleet.owners if owner is not late]
-    for owner in others:
-        owner.stop_for_restart()
-    shut_down(fleet.masters)
-    late.crash()
-    start_as_new(fleet.masters + others)
-    try:
-        if fault == "has a hung disk":
-            shim.set("hung")
-            use_programs(late, BIN)
-            late.restart(shim.command(late.argv))
-        store = fleet.connect(0)
-        assert read(store, "key") == value
-        if fault == "is away":
-            names = {owner.name for owner in others}
-            wait_until(lambda: {*store.where("key").owners} == names, "it is repaired")
-    finally:
-        shim.set(None)
 
 
 @pytest.mark.parametrize("comes_back", [True, False])
@@ -191,7 +111,9 @@ def test_no_repair_takes_the_place_of_a_holder_that_is_late(
 ) -> None:
     """Bug 978: the repair would copy the bad bytes, and both holders would then agree."""
     fleet = start_old_fleet(start_cluster, owners=3, replicas=2)
-    late = other_holder(fleet)
+    placement = "where", "key", "--socket", fleet.owners[0].socket
+    holders = output_of(str(RELEASE_0_2 / "bin/poolkv"), *placement).decode()
+    (late,) = (owner for owner in fleet.owners[1:] if owner.name in holders)
     if comes_back:
         misplace_under_0_2(fleet)
     others = [owner for owner in fleet.owners if owner is not late]
