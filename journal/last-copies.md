@@ -65,7 +65,8 @@ A holder can die just after it has shown that it runs. That is the loss of R own
 `--fresh` under another `name` drops the former name's kept pool. Without the flag that start is refused, with those words.
 
 A silent owner's pool counts as gone if its successor has another boot id, and the same machine name or address. So does
-that of a silent owner without a keeper on the same kernel.
+that of a silent owner without a keeper on the same kernel. The exception is a successor that the root's leader
+[has seen beside the running owner](bugs/1630-a-namesake-lies-in-wait.md).
 
 The root knows that an owner has a disk by its mark, or by its shutdown. So a new disk is not guarded until the root has
 committed its first mark, which takes a second or two. An old test of `--fresh` went on passing for that reason.

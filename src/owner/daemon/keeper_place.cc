@@ -83,14 +83,15 @@ bool may_be_kept_elsewhere(const protocol::Member& predecessor, const Successor&
   const bool has_shut_down =
       pool.is_shutting_down && successor.closed_disk_as == predecessor.incarnation;
   std::error_code counts_as_absent;
-  if (*pool.is_all_on_disk || has_shut_down ||
-      fs::exists(word_of_loss(successor, predecessor.incarnation), counts_as_absent)) {
+  if (fs::exists(word_of_loss(successor, predecessor.incarnation), counts_as_absent)) {
     return false;
   }
+  const bool is_all_on_disk = *pool.is_all_on_disk || has_shut_down;
+  // With a blank disk it would become the heir, and keep out the host that has the copies.
   if (may_be_other_host(predecessor.identity, successor)) {
-    return true;
+    return !is_all_on_disk || successor.closed_disk_as == Incarnation{};
   }
-  if (is_other_boot(*predecessor.identity.kernel, successor)) {
+  if (is_all_on_disk || is_other_boot(*predecessor.identity.kernel, successor)) {
     return false;
   }
   return pool.keeper->is_known ? may_be_kept_at(*pool.keeper, successor)
