@@ -43,7 +43,7 @@ changes *during* the call is different: a second checksum of the source after th
 saves bytes that the caller's buffer really held, so no promise is broken.
 
 **Rest of K16 (two copies from before 0.3 differ, and both pass their only checksum): no fix.** The release that stored the value kept nothing that tells the copies apart. A disk's hash or a
-cached copy may have been taken after the damage, so to choose by them risks a wrong answer. With three copies a majority decides.
+cached copy may have been taken after the damage, so to choose by them risks a wrong answer. A majority of three [risks one too](bugs/1631-an-old-value-settled-on-one-copy.md).
 
 **Rest of 28 (a bare address, or a GPU's pending copy, outlives its tensor): no fix.** The caller has ended its lease, and the promises protect only bytes under a lease. A mapping for each view would
 turn the processor's late reads into faults until the addresses came round again, but a device reads pinned pages whatever is mapped.

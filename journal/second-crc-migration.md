@@ -23,3 +23,5 @@ It also moves none, since the copy that would go may be the right one. A copy th
 **Zero.** It stood for a missing CRC. One value in four billion really has it, which is one new put in four hours at full rate, and it would have been withheld for ever. So a checksum has a flag for that.
 
 **Rows** on disks and in kept pools are matched by the first CRC alone, as before, and learn the second from the record.
+
+**To wait less, or to take a majority,** was [tried and undone](bugs/1631-an-old-value-settled-on-one-copy.md).

@@ -12,3 +12,6 @@
 The operator starts, mends or removes that owner, and the status counts the values. To go by the one copy after a longer wait would only move the wrong answer.
 
 **Test.** `test_no_repair_takes_the_place_of_a_holder_that_is_late`.
+
+**Still open.** That cost is a stall: one holder that is away stops the value's reads. A way round it [gave wrong bytes](1631-an-old-value-settled-on-one-copy.md).
+`test_an_old_value_is_read_while_a_holder_is_away` is expected to fail.

@@ -13,5 +13,7 @@ No owner takes one from masters that lack what it has seen.
 **The cost.** While an owner stays away, the order needs `--force`, or that owner's removal. With either, the operator
 vouches for the masters as before.
 
+**The rest** is [bug 1632](1632-a-witness-that-the-backup-lacks.md).
+
 **The tests.** `WitnessedOrders.NoDiskIsReclaimedWithoutEveryOwnerOrForce`, and
 `test_no_disk_is_reclaimed_while_a_witness_is_away`.

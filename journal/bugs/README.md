@@ -19,6 +19,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 813: owners that have left in order hold up a roll call (open)](813-departed-routers-hold-a-roll-call.md)
 - [Bug 903: the manual's way to save large values saved later bytes](903-a-save-on-a-thread.md)
 - [Bug 940: an heir that has never reached the masters does not stop](940-an-heir-without-masters-stays.md)
+- [Bug 978: a repair made a bad copy agree with itself](978-a-repair-before-the-comparison.md)
 - [Bug 983: an owner without a disk stays for pins that a closed former holder has](983-a-former-holder-gives-no-receipt.md)
 - [Bug 1101: an owner that leaves amid its pins stops the others' pins under a quota](1101-a-restart-amid-pins.md)
 - [Bug 1276: a short stall made a drain evict what had room](1276-a-stall-makes-a-drain-evict.md)
@@ -27,6 +28,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
 - [Bug 1616: a disk that is smaller than its pool bounds what its owner holds](1616-a-small-disk-bounds-its-pool.md)
 - [Bug 1621: closed drives that have missed runs can still need an order](1621-closed-drives-that-took-turns.md)
+- [Bug 1632: `reclaim-disks` misses a witness that the backup lacks](1632-a-witness-that-the-backup-lacks.md)
+- [Bug 1635: a host's first container stays one machine with those that it leaves](1635-the-first-container-moves.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
@@ -436,7 +439,6 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 970: a hash that leaves out what a draft reads ahead](970-a-hash-that-leaves-out-the-lookahead.md)
 - [Bugs 975 and 976: a changed setting at the upgrade dropped the pools of 0.3](975-976-settings-at-an-upgrade.md)
 - [Bug 977: a socket in another folder hides the keeper](977-a-socket-in-another-folder.md)
-- [Bug 978: a repair made a bad copy agree with itself](978-a-repair-before-the-comparison.md)
 - [Bug 980: an owner that was cut off went on the receipt of a lost disk](980-a-cut-off-owner-goes-on-a-lost-disk.md)
 - [Bug 981: a stuck drain ended under a root that did not guard its removal](981-a-drain-ends-under-an-old-root.md)
 - [Bug 982: pins stayed unreadable beside a former holder that had them](982-an-unread-disk-hides-a-former-holder.md)
@@ -543,6 +545,12 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1565: a patch to some files that we rely on needed no qualification](1565-parts-that-were-left-out.md)
 - [Bug 1600: a master's stall passed for the silence of old daemons](1600-a-stall-passes-for-silence.md)
 - [Bug 1601: the status did not say that old daemons held the way up](1601-the-status-hides-the-format.md)
+- [Bug 1630: a refused namesake got in at the owner's next restart](1630-a-namesake-lies-in-wait.md)
+- [Bug 1631: an old value was settled on its one bad copy](1631-an-old-value-settled-on-one-copy.md)
+- [Bug 1633: a namesake with a blank disk locked a stopped owner out](1633-a-namesake-locks-a-stopped-owner-out.md)
+- [Bug 1634: after a power cut, a host's second container waited](1634-a-rebooted-hosts-second-container.md)
+- [Bug 1636: the status does not show a wait at the gate](1636-the-status-omits-a-wait-at-the-gate.md)
+- [Bug 1637: the advice to reboot owners of a false fleet hung](1637-a-reboot-hangs-in-a-false-fleet.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
 - [Bug K4: a kill during a slide lost the copy, and a deleted socket the pool](K4-a-kill-during-a-slide.md)

@@ -16,9 +16,11 @@ from harness import (
     metric,
     payload,
     put_eventually,
+    run,
     running,
     wait_until,
 )
+from known_bugs import known_bug, promise, throughout
 from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 from volumes import private_mounts
 
@@ -131,3 +133,28 @@ def test_no_disk_is_reclaimed_while_a_witness_is_away(start_cluster: Start) -> N
     boot([late])
     follow_the_status(fleet)
     assert contents(late, PINS) == PINS
+
+
+@known_bug(1632)
+def test_no_disk_is_reclaimed_on_a_backup_that_lacks_a_witness(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "32MiB", owners=3)
+    (master,), (*holders, witness) = fleet.masters, fleet.owners
+    shut_down([witness])
+    fleet.tool("remove", "--force", witness.name)
+    put_pins(holders[0])
+    cut_power(fleet, holders)
+    with master.paused():
+        backup = shutil.copytree(master.data_dir, fleet.dir / "backup")
+    shutil.rmtree(witness.disk)
+    boot([witness])
+    with witness.connect() as store:
+        wait_until(lambda: not any(store.delete_many(list(PINS))), "the pins are deleted")
+    cut_power(fleet, [master, witness])
+    shutil.rmtree(master.data_dir)
+    backup.rename(master.data_dir)
+
+    boot([master, *holders])
+    wait_until(master.is_ready, "the master serves")
+    wait_until(lambda: "reclaim-disks" in str(fleet.status()["problems"]), "it is advised")
+    with promise():
+        throughout(lambda: run("poolkv", "reclaim-disks", "--dir", fleet.dir).returncode != 0)

@@ -4,7 +4,19 @@ import pytest
 from old_fleets import start_unfinished, upgrade_by_a_stop
 
 from containers import new_boot_id, on_host
-from harness import KIB, Cluster, Node, complaint, payload, put_eventually, run, wait_until
+from harness import (
+    KIB,
+    Cluster,
+    Node,
+    complaint,
+    free_port,
+    metric,
+    payload,
+    put_eventually,
+    run,
+    wait_until,
+)
+from known_bugs import known_bug, promise
 from network import needs_root
 from reboots import Start, boot, contents, cut_power, shut_down, start_with_disks
 
@@ -102,6 +114,49 @@ def test_owners_part_once_one_has_moved_with_its_disk(start_cluster: Start) -> N
         assert len(set(machines(fleet).values())) == len(set(boot_ids))
     fleet.tool("wait")
     assert contents(fleet.owners[0], PINS) == PINS
+
+
+def start_in_container(owner: Node, boot_id: str) -> None:
+    joins = owner.log().count("joined the fleet") if owner.argv[0] == "unshare" else 0
+    put_in_container(owner, boot_id)
+    owner.restart()
+    wait_until(lambda: owner.log().count("joined the fleet") > joins, "it is back")
+
+
+@known_bug(1635)
+def test_owners_part_once_the_first_has_moved(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "64MiB")
+    first, boot_id = fleet.owners[0], new_boot_id()
+    shut_down(fleet.owners)
+    for owner in fleet.owners:
+        start_in_container(owner, boot_id)
+    shut_down([first])
+    start_in_container(first, new_boot_id())
+    with promise():
+        assert len(set(machines(fleet).values())) == 2
+
+
+def test_containers_come_back_from_a_power_cut_at_other_addresses(start_cluster: Start) -> None:
+    """Bug 1634. Each copy is a last one."""
+    flags = ("--shards", 2, "--disk", "64MiB", "--owner-flags=--log-level info")
+    fleet = start_cluster(masters=1, owners=2, replicas=1, pool_mib=32, flags=flags)
+    wait_until(
+        lambda: all(metric(owner, 'disk_state{state="working"}') for owner in fleet.owners),
+        "the disks work",
+    )
+    put_pins(fleet.owners)
+    shut_down(fleet.owners)
+    boot_id = new_boot_id()
+    for owner in fleet.owners:
+        start_in_container(owner, boot_id)
+    assert contents(fleet.owners[0], PINS) == PINS
+
+    cut_power(fleet, fleet.owners)
+    boot_id = new_boot_id()
+    for owner in fleet.owners:
+        owner.argv = owner.argv_with("--listen", f"127.0.0.1:{free_port()}")
+        start_in_container(owner, boot_id)
+    assert contents(fleet.owners[1], PINS) == PINS
 
 
 def test_copies_that_format_12_has_put_on_one_kernel_are_parted(start_cluster: Start) -> None:

@@ -21,7 +21,8 @@ from old_fleets import (
 from same_crcs import RIGHT, as_copy, misplace
 
 import poolkv
-from harness import PATIENCE, ROOT, Cluster, metric, output_of, payload, read, wait_until
+from harness import KIB, PATIENCE, ROOT, Cluster, Node, metric, output_of, payload, read, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, shut_down
 from released import RELEASE_0_2, RELEASE_0_3, with_client
 
@@ -65,6 +66,19 @@ def await_on_all(fleet: Cluster, name: str) -> None:
 def misplace_under_0_2(fleet: Cluster) -> None:
     command = sys.executable, "-c", MISPLACES, fleet.owners[0].socket, str(fleet.owners[0].pid)
     subprocess.run(command, cwd=ROOT / "tests", env=with_client("0.2"), check=True)
+
+
+def upgrade_without_the_other_holder(fleet: Cluster) -> Node:
+    placement = "where", "key", "--socket", fleet.owners[0].socket
+    holders = output_of(str(RELEASE_0_2 / "bin/poolkv"), *placement).decode()
+    (late,) = (owner for owner in fleet.owners[1:] if owner.name in holders)
+    others = [owner for owner in fleet.owners if owner is not late]
+    for owner in others:
+        owner.stop_for_restart()
+    shut_down(fleet.masters)
+    late.crash()
+    start_as_new(fleet.masters + others)
+    return late
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -111,17 +125,9 @@ def test_no_repair_takes_the_place_of_a_holder_that_is_late(
 ) -> None:
     """Bug 978: the repair would copy the bad bytes, and both holders would then agree."""
     fleet = start_old_fleet(start_cluster, owners=3, replicas=2)
-    placement = "where", "key", "--socket", fleet.owners[0].socket
-    holders = output_of(str(RELEASE_0_2 / "bin/poolkv"), *placement).decode()
-    (late,) = (owner for owner in fleet.owners[1:] if owner.name in holders)
     if comes_back:
         misplace_under_0_2(fleet)
-    others = [owner for owner in fleet.owners if owner is not late]
-    for owner in others:
-        owner.stop_for_restart()
-    shut_down(fleet.masters)
-    late.crash()
-    start_as_new(fleet.masters + others)
+    late = upgrade_without_the_other_holder(fleet)
 
     store = fleet.connect(0)
     with pytest.raises(poolkv.Retry):
@@ -132,6 +138,20 @@ def test_no_repair_takes_the_place_of_a_holder_that_is_late(
         fleet.tool("remove", late.name)
     assert read(store, "key") == (None if comes_back else RIGHT)
     fleet.tool("wait")
+
+
+@known_bug(978)
+def test_an_old_value_is_read_while_a_holder_is_away(start_cluster: Start) -> None:
+    value = payload("plain", 64 * KIB)
+    fleet = start_old_fleet(start_cluster, owners=3, value=value, replicas=2)
+    upgrade_without_the_other_holder(fleet)
+    store, found = fleet.connect(0), None
+    with suppress(poolkv.Retry):
+        view = store.get("key", timeout=10)
+        assert view is not None
+        found = bytes(view)
+    with promise():
+        assert found == value
 
 
 @pytest.mark.parametrize("owners", [1, 2])
