@@ -17,7 +17,6 @@ changes for disks that are smaller than their pools (N19).
 
 | Test or promise | What is no longer demanded | Why |
 |---|---|---|
-| [The assumption](../docs/guarantees.md#what-is-assumed) about values from before 0.3 | All copies had to be damaged alike for a wrong answer. Now most of those that were compared suffice, which is a single one while the other holder is away. | It is the price of [978's fix](bugs/978-a-repair-before-the-comparison.md#the-rest-closed-in-05). The damage must keep the CRC32C. |
 | `test_a_host_that_is_full_of_pins_restores_a_hot_prefix` | It first restores, unjudged, until its owner has links to lend. So such a host may restore too little just after its start. | The wait was added after a failure, and the system was not changed. The old test upgraded by rolling, which 0.3 no longer allows, so its owners had run for longer. |
 | The simulator's `--upgrade` | The format rose amid every fault, also with disks and kept pools. Now it rises before the faults, beside one cut-off leader, and in no other mode. | Mixed fleets are gone, but the rise is not. Only tests on real processes now show it with disks or kept pools. |
 | The simulator's `do_pins_fill_the_disks` | A writer is passed over while pins fill its own host's disk, though R other machines have room. Each must still have put by the end. | It was added after a seed failed. |
@@ -38,7 +37,6 @@ changes for disks that are smaller than their pools (N19).
 | `MachinesTest.*`, `test_shared_kernels.py` | They check the grouping and the copies after a boot, and not the machine's name (1460). |
 | `test_running_owners_use_their_disks_in_a_new_fleet`, `FilesOfADisk.AreErasedOnly*` | No disk is erased without an order (1535). The first also checks that the bytes are gone. |
 | Four tests of changed sockets | They expect a wait at the root's guard, and not exit 2 (1434). |
-| `test_two_copies_that_disagree_...` | With three copies the majority counts (K16), which a new test shows. |
 | `test_old_masters_that_never_return_...` | The old master starts after the rise, since one that runs now holds the rise up. |
 | `test_the_tool_ends_a_namespaces_values` | A removal may be repeated (1537). A clear of an unknown name must still fail. |
 | The engines' keys and versions | `max_model_len` alone is no longer a miss (1482). LMCache is judged by its files (1426), and declarations name whole builds. |
