@@ -7,6 +7,7 @@
 **Cause.** A restart asked only whether its pool was kept, and went whether or not the disk had closed.
 
 **Fix.** A sync now tells the core if it has failed because the files are not in their place. A restart turns into a drain if some copy can be read now, but only from such files, or from a row that a failed sync may have lost.
+Files that are only moved or hidden [cause no drain](1617-restart-after-a-late-mount.md).
 It asks until it exits, since its own closing sync may be the first to notice.
 
 To drain beside every drive that fails its syncs would be simpler. But a filesystem that has turned read-only keeps its rows, and the restart would cost the pool for nothing.

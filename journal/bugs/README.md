@@ -545,6 +545,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1565: a patch to some files that we rely on needed no qualification](1565-parts-that-were-left-out.md)
 - [Bug 1600: a master's stall passed for the silence of old daemons](1600-a-stall-passes-for-silence.md)
 - [Bug 1601: the status did not say that old daemons held the way up](1601-the-status-hides-the-format.md)
+- [Bugs 1617 and 1618: the restart after a late mount became a drain](1617-restart-after-a-late-mount.md)
 - [Bug 1630: a refused namesake got in at the owner's next restart](1630-a-namesake-lies-in-wait.md)
 - [Bug 1631: an old value was settled on its one bad copy](1631-an-old-value-settled-on-one-copy.md)
 - [Bug 1633: a namesake with a blank disk locked a stopped owner out](1633-a-namesake-locks-a-stopped-owner-out.md)

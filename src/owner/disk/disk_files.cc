@@ -246,26 +246,37 @@ Result<> DiskFiles::sync(DiskFile file) {
   if (!synced) {  // The cache would still give what the drive has lost.
     posix_fadvise(descriptor(file), 0, 0, POSIX_FADV_DONTNEED);
   }
-  return synced && enforced(Safeguard::kSyncOnlyInPlace) ? check_in_place(file) : synced;
+  return synced && enforced(Safeguard::kSyncOnlyInPlace) ? check_in_place() : synced;
 }
 
-Result<> DiskFiles::check_in_place(DiskFile file) {
-  struct stat own {};
-  if (Result<> got = outcome(fstat(descriptor(file), &own) == 0, "examine", file); !got) {
-    return got;
+// Both files, since the loss of either counts for more than the other's move.
+Result<> DiskFiles::check_in_place() {
+  Result<> in_place;
+  for (const DiskFile file : {DiskFile::kIndex, DiskFile::kValues}) {
+    struct stat own {};
+    if (Result<> got = outcome(fstat(descriptor(file), &own) == 0, "examine", file); !got) {
+      return got;
+    }
+    File& known = files_.at(raw(file));
+    const auto size = static_cast<uint64_t>(own.st_size);
+    known.was_cut_short |= size < std::exchange(known.least_size, size);
+    if (known.was_cut_short || own.st_nlink == 0) {
+      return Error{kFilesDestroyed,
+                   std::string(name_of(file)) +
+                       " has been deleted or cut short, so the next start would not find its "
+                       "values; drain this owner and restart it"};
+    }
+    struct stat named {};
+    if (lstat((path_ / name_of(file)).c_str(), &named) != 0 || named.st_dev != own.st_dev ||
+        named.st_ino != own.st_ino) {
+      in_place =
+          Error{ErrorCode::kInvalidArgument,
+                std::string(name_of(file)) +
+                    " has been moved or hidden by a mount, so the next start would not find "
+                    "its values; put it back, or restart this owner to use what is there now"};
+    }
   }
-  File& known = files_.at(raw(file));
-  const auto size = static_cast<uint64_t>(own.st_size);
-  known.was_cut_short |= size < std::exchange(known.least_size, size);
-  struct stat named {};
-  if (known.was_cut_short || lstat((path_ / name_of(file)).c_str(), &named) != 0 ||
-      named.st_dev != own.st_dev || named.st_ino != own.st_ino) {
-    return Error{ErrorCode::kInvalidArgument,
-                 std::string(name_of(file)) +
-                     " has been deleted, moved, hidden by a mount or cut short, so the next start "
-                     "would not find its values; put it back, or drain this owner and restart it"};
-  }
-  return {};
+  return in_place;
 }
 
 }  // namespace poolkv::owner

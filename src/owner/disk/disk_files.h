@@ -13,6 +13,9 @@ enum class DiskFile : uint8_t { kIndex, kValues };
 
 const char* name_of(DiskFile file);
 
+// Of a sync that finds a file deleted or cut short.
+inline constexpr ErrorCode kFilesDestroyed = ErrorCode::kRefused;
+
 // The same for every path that leads to a folder.
 enum class FolderId : uint64_t {};
 
@@ -36,7 +39,7 @@ class DiskFiles {
   Result<> read(DiskFile file, uint64_t offset, MutableByteSpan into) const;
   Result<> write(DiskFile file, uint64_t offset, ByteSpan from) const;
   // After a failure, all that was written since the last sync must be written again. It also fails,
-  // and only then not with `kSystem`, if the next run would not find the file as it is.
+  // and only then not with `kSystem`, if the next run would not find both files as they are.
   Result<> sync(DiskFile file);
 
  private:
@@ -47,7 +50,7 @@ class DiskFiles {
   };
 
   int descriptor(DiskFile file) const { return files_.at(raw(file)).descriptor.get(); }
-  Result<> check_in_place(DiskFile file);
+  Result<> check_in_place();
 
   std::filesystem::path path_;
   Fd folder_;

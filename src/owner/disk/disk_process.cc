@@ -43,7 +43,7 @@ using CallKind = DiskChannel::Call::Kind;
 struct CallReply {
   uint64_t number = 0;
   std::string error;
-  bool is_systems = false;  // The error is the system's, and not one that a check has found.
+  ErrorCode code = ErrorCode::kSystem;  // Of the error.
 };
 
 constexpr size_t kLargestCallBytes = 64 * kKiB;
@@ -79,7 +79,7 @@ Result<> move_ranges(const DiskFiles& files, const DiskChannel::Call& call, Muta
 }
 
 CallReply reply_of(const Error& error) {
-  return {.error = error.message, .is_systems = error.code == ErrorCode::kSystem};
+  return {.error = error.message, .code = error.code};
 }
 
 CallReply reply_of(const Result<>& result) {
@@ -234,8 +234,7 @@ Result<uint64_t> DiskChannel::ask(const Call& call) {
     return Error{ErrorCode::kSystem, "its process, poolkv-disk, has ended; restart this owner"};
   }
   if (!reply->error.empty()) {
-    return Error{reply->is_systems ? ErrorCode::kSystem : ErrorCode::kInvalidArgument,
-                 reply->error};
+    return Error{reply->code, reply->error};
   }
   return reply->number;
 }

@@ -59,6 +59,19 @@ def test_a_restart_moves_the_values_of_deleted_files(start_cluster: Start) -> No
     assert contents(other, MORE_THAN_A_POOL) == MORE_THAN_A_POOL
 
 
+def test_a_restart_beside_misplaced_files_stays_a_restart(start_cluster: Start) -> None:
+    """Bugs 1617 and 1618. A move looks as a mount does. A drain would find nobody to take over."""
+    fleet = start_with_disks(start_cluster, "128MiB", owners=1)
+    owner = fleet.owners[0]
+    put_on_disks(fleet, MORE_THAN_A_POOL.items())
+    away = owner.disk.rename(fleet.dir / "away")
+    wait_until(lambda: metric(owner, "disk_errors_total"), "it has noticed")
+    owner.stop_for_restart()
+    away.rename(owner.disk)
+    boot([owner])
+    assert contents(owner, MORE_THAN_A_POOL) == MORE_THAN_A_POOL
+
+
 def test_no_removal_counts_on_a_drive_that_has_died_unread(start_cluster: Start) -> None:
     """Bug 1405."""
     fleet = start_with_disks(start_cluster, "128MiB")

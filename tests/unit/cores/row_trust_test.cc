@@ -147,7 +147,7 @@ TEST_F(BadRows, NoRemovalCountsOnAnIdleDriveThatHangs) {
 TEST_F(BadRows, NoRestartLeavesCopiesToDeletedFiles) {
   put_more(2 * kInAPool);
   ASSERT_TRUE(rig_.owner(0).announce_restart(rig_.now()));
-  rig_.drive(0).set_sync_result(DiskResult::kMisplaced);
+  rig_.drive(0).set_sync_result(DiskResult::kDestroyed);
   ASSERT_TRUE(within(3s, [&] {
     const bool is_refused = !rig_.owner(0).announce_restart(rig_.now());
     EXPECT_TRUE(is_refused || !rig_.owner(0).may_stop_for_restart(rig_.now()));
@@ -161,6 +161,14 @@ TEST_F(BadRows, ARestartGoesOnBesideADriveThatOnlyFailsItsSyncs) {
   rig_.pass(2s);
   rig_.drive(0).set_sync_result(DiskResult::kFailed);
   rig_.pass(15s);
+  send_away(0);
+}
+
+TEST_F(BadRows, ARestartGoesOnBesideFilesThatAMountHides) {
+  put_more(kInAPool);
+  rig_.drive(0).set_sync_result(DiskResult::kMisplaced);
+  put_more(2 * kInAPool);
+  rig_.pass(2s);
   send_away(0);
 }
 

@@ -94,10 +94,17 @@ TEST_F(FilesOfADisk, AreNotSyncedUnlessTheNextRunWouldFindThem) {
 
     const uint64_t size = fs::file_size(path_of(file));
     fs::resize_file(path_of(file), 0);
-    EXPECT_EQ(sync(), DiskResult::kMisplaced);
+    EXPECT_EQ(sync(), DiskResult::kDestroyed);
     fs::resize_file(path_of(file), size);
-    EXPECT_EQ(sync(), DiskResult::kMisplaced);
+    EXPECT_EQ(sync(), DiskResult::kDestroyed);
   }
+}
+
+TEST_F(FilesOfADisk, AreDestroyedIfOneIsDeletedThoughTheOtherIsOnlyMoved) {
+  open_and_sync();
+  fs::rename(path_of(DiskFile::kIndex), root_ / "away");
+  fs::remove(path_of(DiskFile::kValues));
+  EXPECT_EQ(sync(), DiskResult::kDestroyed);
 }
 
 TEST_F(FilesOfADisk, AreNotTakenForNewIfTheyHaveRowsUnderBlankHeaders) {

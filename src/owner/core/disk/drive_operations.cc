@@ -34,9 +34,8 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   if (!entry) {
     latest_sync_took_ = context_.now - std::exchange(syncing_since_, {}).value_or(context_.now);
     unsynced_.on_synced(completion.result);
-    is_misplaced_ = completion.result == DiskResult::kMisplaced;
-    has_failed_latest_sync_ = completion.result != DiskResult::kDone;
-    unsynced_since_ = has_failed_latest_sync_ ? unsynced_since_ : std::nullopt;
+    latest_sync_ = completion.result;
+    unsynced_since_ = latest_sync_ == DiskResult::kDone ? std::nullopt : unsynced_since_;
     count(Kind::kSync, 0, completion.result);
     return false;
   }

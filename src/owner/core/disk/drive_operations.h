@@ -42,8 +42,7 @@ class DriveOperations {
   const UnsyncedWrites& unsynced() const { return unsynced_; }
   ReadEvidence& evidence() { return evidence_; }
   const ReadEvidence& evidence() const { return evidence_; }
-  // Its latest sync has found its files deleted or moved, so the next run would not find them.
-  bool is_misplaced() const { return is_misplaced_; }
+  DiskResult latest_sync() const { return latest_sync_; }
   // While an overdue operation has not ended, nothing should begin that can wait.
   bool takes_work() const { return state_ == protocol::DiskState::kWorking && overdue_ == 0; }
   // A drive may be far behind with its writes, and still read well.
@@ -59,7 +58,9 @@ class DriveOperations {
   bool can_sync() const { return can_write() && unsynced_.are_trusted() && !is_sync_overdue(); }
   // Whether nothing is wrong with it at the moment.
   bool is_fit() const { return can_sync() && !is_lost(); }
-  bool has_trouble_syncing() const { return has_failed_latest_sync_ || is_sync_overdue(); }
+  bool has_trouble_syncing() const {
+    return latest_sync_ != DiskResult::kDone || is_sync_overdue();
+  }
   bool has_long_not_synced() const;
   bool are_syncs_slow() const;
   Time last_mishap() const { return last_mishap_; }
@@ -93,10 +94,9 @@ class DriveOperations {
   DiskOpId last_id_{};  // Zero is left for the label's syncs, of which there is one at a time.
   UnsyncedWrites unsynced_;
   ReadEvidence evidence_;
-  bool is_misplaced_ = false;
   std::optional<Time> syncing_since_;
   std::optional<Time> unsynced_since_;  // When the first sync after the last good one began.
-  bool has_failed_latest_sync_ = false;
+  DiskResult latest_sync_ = DiskResult::kDone;
   Duration latest_sync_took_{};
   uint64_t finished_writes_ = 0;
   uint64_t errors_ = 0;

@@ -37,7 +37,9 @@ bool RowTrust::counts_durably(WriteId value) const {
 
 bool RowTrust::outlasts_run(const DiskCopy& row) const {
   const DriveOperations& drive = drives_.of(row.drive);
-  return !drive.is_misplaced() && drive.unsynced().was_synced(row.slot);
+  const bool is_in_place = drive.latest_sync() != DiskResult::kMisplaced &&
+                           drive.latest_sync() != DiskResult::kDestroyed;
+  return is_in_place && drive.unsynced().was_synced(row.slot);
 }
 
 bool RowTrust::is_worth_reading(WriteId value) const {
