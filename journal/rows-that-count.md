@@ -59,4 +59,7 @@ A stop reads up to a pool's worth, if its drive has erred or its rows are inheri
 - No read shows that a drive has lost the write of a *row*, and kept its pages.
 - A drive that lies unnoticed still loses a value whose other holders are dead. That is R faults.
 - If a sync fails, the next succeeds, and the power fails before the read-back, the rows of the second before the failure are claimed unread.
+- A torn row counts if the opening cannot read it ([1619](bugs/1619-torn-rows-that-cannot-be-read.md)).
+- A drive that spoils only some rows passes its probe, so a removal may count on those rows.
+- A former holder gives its row up once the new holder's disk has not synced for a minute. A power cut there then loses that copy.
 - A row that a power cut had torn under 0.4, and that 0.4 had claimed, waits for the scrub or a load.

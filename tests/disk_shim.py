@@ -40,6 +40,9 @@ class DiskShim:
     def hold_syncs(self) -> None:
         self._switch.write_text("unsynced")
 
+    def fail_reads_of_values(self) -> None:
+        self._switch.write_text("unreadable")
+
     def track_witness_syncs(self) -> None:
         self._switch.write_text("volatile")
 

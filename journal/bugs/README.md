@@ -27,6 +27,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1500: a killed `poolkv-disk` is not replaced](1500-killed-disk-process.md)
 - [Bug 1517: an update left a kernel's copy that the name lacked](1517-a-kernels-copy.md)
 - [Bug 1616: a disk that is smaller than its pool bounds what its owner holds](1616-a-small-disk-bounds-its-pool.md)
+- [Bug 1619: torn rows count if the opening cannot read them](1619-torn-rows-that-cannot-be-read.md)
 - [Bug 1621: closed drives that have missed runs can still need an order](1621-closed-drives-that-took-turns.md)
 - [Bug 1632: `reclaim-disks` misses a witness that the backup lacks](1632-a-witness-that-the-backup-lacks.md)
 - [Bug 1635: a host's first container stays one machine with those that it leaves](1635-the-first-container-moves.md)
@@ -546,6 +547,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1600: a master's stall passed for the silence of old daemons](1600-a-stall-passes-for-silence.md)
 - [Bug 1601: the status did not say that old daemons held the way up](1601-the-status-hides-the-format.md)
 - [Bugs 1617 and 1618: the restart after a late mount became a drain](1617-restart-after-a-late-mount.md)
+- [Bug 1620: empty values vouched for a dead drive](1620-empty-values-vouch.md)
 - [Bug 1630: a refused namesake got in at the owner's next restart](1630-a-namesake-lies-in-wait.md)
 - [Bug 1631: an old value was settled on its one bad copy](1631-an-old-value-settled-on-one-copy.md)
 - [Bug 1633: a namesake with a blank disk locked a stopped owner out](1633-a-namesake-locks-a-stopped-owner-out.md)

@@ -40,7 +40,7 @@ std::string suffer(int file, bool is_sync = false) {
   if (fault == "slow") {
     std::this_thread::sleep_for(kSlowCall);
   }
-  return fault;
+  return fault == "unreadable" && path.filename() == "poolkv.index" ? "" : fault;
 }
 
 // All that a power cut would surely leave of a witness record.
@@ -67,7 +67,7 @@ Function* real(const char* name) {
 
 extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
   const std::string fault = suffer(file);
-  if (fault == "failing") {
+  if (fault == "failing" || fault == "unreadable") {
     return fail_with(EIO);
   }
   const ssize_t got = real<decltype(pread)>("pread")(file, bytes, size, offset);

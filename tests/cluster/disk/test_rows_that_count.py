@@ -1,11 +1,14 @@
 """No owner and no master counts on a row that is torn, or on a drive that is known to be bad."""
 
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from disk_shim import DiskShim
 
+import poolkv
 from harness import KIB, MIB, Cluster, metric, payload, put_eventually, run, wait_until
+from known_bugs import known_bug, promise
 from reboots import Start, boot, contents, cut_power, put_on_disks, shut_down, start_with_disks
 from volumes import private_mounts
 
@@ -39,6 +42,31 @@ def test_rows_that_a_power_cut_has_torn_are_repaired(start_cluster: Start) -> No
     fleet.tool("wait")
     other.kill()
     assert contents(torn, FEW) == FEW
+
+
+@known_bug(1619)
+def test_torn_rows_that_the_opening_cannot_read_are_repaired(start_cluster: Start) -> None:
+    fleet = start_with_disks(start_cluster, "16MiB")
+    torn, other = fleet.owners
+    shim = give_shim(fleet)
+    shim.hold_syncs()
+    put_on_disks(fleet, FEW.items())
+    cut_power(fleet, [torn])
+    values = torn.disk / "poolkv.values"
+    with values.open("r+b") as pages:
+        pages.write(bytes(values.stat().st_size))
+    shim.fail_reads_of_values()
+    torn.restart(shim.command([*torn.argv, "--scrub-rate", "0"]))
+    wait_until(torn.is_ready, "it is ready")
+    wait_until(lambda: metric(torn, 'disk_state{state="opening"}') == 0, "it has opened its disk")
+    shim.set(None)
+    fleet.tool("wait")
+    other.kill()
+    served = []
+    with torn.connect() as store, suppress(poolkv.Retry):
+        served = [key for key in FEW if store.get(key, timeout=3) is not None]
+    with promise():
+        assert served == list(FEW)
 
 
 def test_a_restart_moves_the_values_of_deleted_files(start_cluster: Start) -> None:
@@ -81,6 +109,27 @@ def test_no_removal_counts_on_a_drive_that_has_died_unread(start_cluster: Start)
     shim.set("failing")
     wait_until(lambda: fleet.status()["under_replicated"] > 0, "its copies cease to count")
     assert b"last copies" in run("poolkv", "remove", other.name, "--dir", fleet.dir).stderr
+
+
+def test_empty_values_do_not_vouch_for_a_dead_drive(start_cluster: Start) -> None:
+    """Bug 1620. Their reads succeed, since they touch no page."""
+    fleet = start_with_disks(start_cluster, "128MiB")
+    owner = fleet.owners[0]
+    shim = give_shim(fleet)
+    put_on_disks(fleet, MORE_THAN_A_POOL.items())
+    with owner.connect() as store:
+        for number in range(400):
+            put_eventually(store, f"marker/{number}", b"")
+    wait_until(lambda: metric(owner, "disk_copies") > 400, "the markers are written")
+    shim.set("failing")
+    wait_until(lambda: fleet.status()["under_replicated"] > 0, "its copies cease to count")
+    errors = metric(owner, "disk_errors_total")
+
+    def has_gone_on_failing() -> bool:
+        assert fleet.status()["under_replicated"] > 0
+        return metric(owner, "disk_errors_total") >= errors + 20
+
+    wait_until(has_gone_on_failing, "the drive has been probed many times")
 
 
 def test_a_disk_works_again_after_its_index_could_not_grow(

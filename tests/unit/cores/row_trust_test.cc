@@ -135,6 +135,14 @@ TEST_F(BadRows, NoRemovalCountsOnADriveThatGivesOnlyWrongBytes) {
   EXPECT_NE(member(1).state, protocol::OwnerState::kRemoved);
 }
 
+TEST_F(BadRows, ADriveWithOnlyEmptyValuesCountsAgainAfterAnError) {
+  put_more(8, /*pin=*/true, /*size=*/0);
+  lose_second_owner();
+  fail_a_sync();
+  ASSERT_TRUE(goes(0, 15s));
+  expect_all_on_closed_disk(0);
+}
+
 TEST_F(BadRows, NoRemovalCountsOnAnIdleDriveThatHangs) {
   put_more(2 * kInAPool);
   rig_.drive(0).set_hanging(true);

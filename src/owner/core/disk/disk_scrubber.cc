@@ -19,7 +19,7 @@ void DiskScrubber::check(DiskCopy& copy, std::function<void()> done) {
 void DiskScrubber::poll(uint64_t rate, bool do_loads_wait) {
   if (operations_.take_wish_for_read()) {
     const auto any =
-        std::ranges::find_if(disk_.by_slot(), std::bind_front(&DiskScrubber::is_own, this));
+        std::ranges::find_if(disk_.by_slot(), std::bind_front(&DiskScrubber::can_probe_with, this));
     if (any != disk_.by_slot().end()) {
       check(disk_.at(any->slot), [] {});
     }
@@ -62,7 +62,8 @@ void DiskScrubber::probe() {
   next_probe_ = context_.now + kRestBetweenDiskProbes;
   const size_t first = context_.random.below(rows);
   for (size_t step = 0; step < std::min(rows, kMostDiskRowsPerStep) && !is_checking_; ++step) {
-    if (DiskCopy& copy = disk_.at(static_cast<DiskSlot>((first + step) % rows)); is_own(copy)) {
+    if (DiskCopy& copy = disk_.at(static_cast<DiskSlot>((first + step) % rows));
+        can_probe_with(copy)) {
       is_checking_ = true;
       check(copy, [this] { is_checking_ = false; });
     }

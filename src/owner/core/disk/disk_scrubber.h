@@ -25,6 +25,9 @@ class DiskScrubber {
 
  private:
   bool is_own(const DiskCopy& copy) const { return copy.drive == drive_ && copy.is_saved(); }
+  bool can_probe_with(const DiskCopy& copy) const {
+    return is_own(copy) && operations_.is_tested_by(copy);
+  }
   void probe();
   void rest(Duration time);
 

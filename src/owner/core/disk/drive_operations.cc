@@ -50,8 +50,12 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   if (operation.is_overdue || (is_write && has_failed)) {
     last_mishap_ = context_.now;
   }
+  const bool is_telling_read = !is_write && is_tested_by(copy);
   if (completion.result == DiskResult::kDone) {
     is_write ? evidence_.on_written(copy) : evidence_.on_read(copy);
+    if (is_telling_read) {
+      evidence_.on_good_read();
+    }
   } else if (!is_write && operation.done) {
     evidence_.on_bad_read();
   }
@@ -62,8 +66,11 @@ bool DriveOperations::on_done(const DiskCompletion& completion) {
   } else if (operation.done) {  // One that was abandoned has failed for that.
     copy.is_unreadable = has_failed;
     copy.ieee_as_read = completion.ieee;
-    reads_fail_since_ =
-        has_failed ? std::optional(reads_fail_since_.value_or(context_.now)) : std::nullopt;
+    if (has_failed) {
+      reads_fail_since_ = reads_fail_since_.value_or(context_.now);
+    } else if (is_telling_read) {
+      reads_fail_since_.reset();
+    }
   }
   if (operation.done) {
     count(operation.kind, copy.row.value.size, completion.result);
@@ -115,6 +122,10 @@ bool DriveOperations::are_reads_stalled() const {
 
 bool DriveOperations::takes_loads() const {
   return state_ == DiskState::kWorking && !are_reads_stalled();
+}
+
+bool DriveOperations::is_tested_by(const DiskCopy& row) const {
+  return row.row.value.size > 0 || disk_.on(id_).saved_bytes == 0;
 }
 
 bool DriveOperations::is_unreadable() const {

@@ -50,6 +50,9 @@ class DriveOperations {
   // True once for each stall that a write has begun. Only a read can show whether the drive hangs.
   bool take_wish_for_read() { return std::exchange(wants_read_, false); }
   bool has_failed_latest_read() const { return reads_fail_since_.has_value(); }
+  // Whether a good read of the row would show that the drive works. An empty value touches no page,
+  // so it speaks only for a drive that has no others.
+  bool is_tested_by(const DiskCopy& row) const;
   // For long, its reads have only hung or failed.
   bool is_unreadable() const;
   // Whether a value that came now could be expected to reach the disk.

@@ -10,8 +10,8 @@ namespace poolkv::owner {
 class ReadEvidence {
  public:
   void on_written(DiskCopy& row) const { row.proven_in = has_erred() ? Round{} : round_; }
-  void on_read(DiskCopy& row) {
-    row.proven_in = round_;
+  void on_read(DiskCopy& row) const { row.proven_in = round_; }
+  void on_good_read() {  // One that shows that the drive works.
     wants_probe_ = false;
     was_latest_read_bad_ = false;
   }
