@@ -130,6 +130,14 @@ def test_it_covers_a_layers_own_copies(name):
     assert digest_model(model) != stale
 
 
+def test_the_head_that_an_adapter_brings_is_not_among_the_weights():
+    model, layer = model_of(1)
+    layer.full_weight_stacked = torch.zeros(1, 1, 2, 2)
+    before = digest_model(model), Weights(model).count_writes()
+    layer.full_weight_stacked[0].fill_(1)
+    assert (digest_model(model), Weights(model).count_writes()) == before
+
+
 @known_bug(1517)
 def test_it_covers_a_copy_whatever_its_name():
     model, layer = model_of(1)
