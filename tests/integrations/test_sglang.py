@@ -19,6 +19,7 @@ import torch
 from sglang.srt.disaggregation.kv_events import BlockStored
 from sglang.srt.environ import envs
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
+from sglang.srt.managers import mm_schedule
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.io_struct import (
     BeginWeightUpdateReqInput,
@@ -457,6 +458,26 @@ def test_positions_that_a_client_brings_are_in_the_salt():
     assert salt_of(None) is salt_of(MultimodalInputFormat.NORMAL) is None
     assert salt_of(brought) == salt_of(brought) != salt_of(brought, shift=100) is not None
     assert salt_of(None, given=salt_of(brought)) != salt_of(brought)
+
+
+def test_rows_that_a_client_brings_shift_no_other_requests_picture(cluster, rank, monkeypatch):
+    rank(cluster.owners[0])
+    monkeypatch.setattr(mm_schedule, "embedding_cache", None)
+    mm_schedule.init_mm_embedding_cache(1 << 20)
+
+    def request(value, rows, kind=MultimodalInputFormat.PROCESSOR_OUTPUT):
+        item = MultimodalDataItem(modality=Modality.IMAGE, format=kind, offsets=[(0, 3)])
+        item.feature = torch.full((rows, 2), float(value))
+        item.set_pad_value()
+        return mm_schedule.PerImageRequestInfo(value, [item], item.offsets, 0, 4)
+
+    def encoder(items):
+        return torch.cat([each.feature for each in items])[: 4 * len(items)]
+
+    batch = [request(1, 6), request(2, 4, MultimodalInputFormat.NORMAL), request(3, 4)]
+    encoded = mm_schedule._batch_encode_per_image_misses(encoder, batch, torch.device("cpu"))
+    values = [encoded[each.items[0].cache_key, 4].unique().tolist() for each in batch]
+    assert values == [[1], [2], [3]]
 
 
 def test_streaming_sessions_are_refused(cluster, rank):

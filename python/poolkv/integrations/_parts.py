@@ -46,7 +46,7 @@ _PATTERNS = {
         srt/arg_groups/fields/*.py srt/environ.py srt/plugins/*.py srt/runtime_context.py
         srt/disaggregation/kv_events.py
         srt/managers/cache_controller.py srt/managers/io_struct.py srt/managers/scheduler.py
-        srt/managers/scheduler_components/request_receiver.py
+        srt/managers/mm_schedule.py srt/managers/scheduler_components/request_receiver.py
         srt/managers/scheduler_components/weight_updater.py
         srt/mem_cache/hicache_storage.py srt/mem_cache/unified_radix_cache.py srt/mem_cache/utils.py
         srt/mem_cache/hybrid_cache/hybrid_cache_controller.py srt/mem_cache/pool_host/*.py

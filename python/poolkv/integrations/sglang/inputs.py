@@ -34,11 +34,16 @@ def mend_salt(request: Any) -> None:
         request.bind_multimodal_cache_namespace()
 
 
+def are_sglangs_own(items: list[Any]) -> bool:
+    """Whether its processor has made them all."""
+    return {item.format.name for item in items} == {"NORMAL"}
+
+
 def _unhashed_facts(request: Any) -> object:
     if (inputs := request.multimodal_inputs) is None:
         return None
     has_history = request.session is not None or request.inherits_session_context
-    if {item.format.name for item in inputs.mm_items} == {"NORMAL"} and not has_history:
+    if are_sglangs_own(inputs.mm_items) and not has_history:
         return None
     places = [item.offsets for item in inputs.mm_items]
     return replace(inputs, mm_items=places, mrope_positions=_jumps_in(inputs.mrope_positions))

@@ -35,7 +35,7 @@ from poolkv.integrations.sglang.facts import (
     refuse_what_a_hit_would_break,
     server_facts,
 )
-from poolkv.integrations.sglang.inputs import mend_salt
+from poolkv.integrations.sglang.inputs import are_sglangs_own, mend_salt
 
 # Any other request to the scheduler may have changed the weights. Each comes to all ranks together.
 _READ_ONLY_REQUESTS = (
@@ -51,6 +51,7 @@ _READ_ONLY_REQUESTS = (
 )
 # It goes into the name of each image, and so into the hashes of that image's pages.
 _PROCESSORS_NAME = "sglang.srt.multimodal.cache.identity.build_processor_fingerprint"
+_BATCH_ENCODER = "sglang.srt.managers.mm_schedule._batch_encode_per_image_misses"
 # A busy server spends this share of its time on the checks that backups wait for.
 _CHECK_SHARE = 0.05
 _STOP_POLL_SECONDS = 0.1
@@ -82,6 +83,7 @@ def register() -> None:
             HookRegistry.register(target, hook, HookType.AROUND)
     if not older.IS_OLDER:
         HookRegistry.register(_PROCESSORS_NAME, _name_processor, HookType.AROUND)
+        HookRegistry.register(_BATCH_ENCODER, _encode, HookType.AROUND)
 
 
 class Watcher:
@@ -292,6 +294,21 @@ def _queue(add: Callable[..., Any], scheduler: Any, request: Any, *args: Any, **
     if watcher.is_wanted:
         mend_salt(request)
     return add(scheduler, request, *args, **kwargs)
+
+
+def _encode(encode: Callable[..., Any], encoder: Any, requests: list[Any], device: Any) -> Any:
+    """A request that brings its own tensors is encoded alone.
+
+    SGLang joins a batch's pixels, and the model divides them by their grids. Rows that do not fit
+    their grid would shift another request's picture, whose pages keep their true names.
+    """
+    if not watcher.is_wanted:
+        return encode(encoder, requests, device)
+    embeddings = encode(encoder, [each for each in requests if are_sglangs_own(each.items)], device)
+    for each in requests:
+        if not are_sglangs_own(each.items):
+            embeddings = encode(encoder, [each], device) | embeddings
+    return embeddings
 
 
 def _ingest(ingest: Callable[..., Any], scheduler: Any, *args: Any, **kwargs: Any) -> Any:
