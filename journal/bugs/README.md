@@ -31,6 +31,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1621: closed drives that have missed runs can still need an order](1621-closed-drives-that-took-turns.md)
 - [Bug 1632: `reclaim-disks` misses a witness that the backup lacks](1632-a-witness-that-the-backup-lacks.md)
 - [Bug 1635: a host's first container stays one machine with those that it leaves](1635-the-first-container-moves.md)
+- [Bug 1647: a worker that LMCache forgot never registers again](1647-a-worker-that-lmcache-forgot-never-registers-again.md)
 - [Bug K2: one failing disk ended values that another had](K2-one-failing-disk.md)
 - [Bug K23: four lasting faults that nothing got round](K23-lasting-faults.md)
 - [Bug K31: a flood evicted values within their quota](K31-a-flood-evicts-within-a-quota.md)
@@ -554,6 +555,8 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1634: after a power cut, a host's second container waited](1634-a-rebooted-hosts-second-container.md)
 - [Bug 1636: the status does not show a wait at the gate](1636-the-status-omits-a-wait-at-the-gate.md)
 - [Bug 1637: the advice to reboot owners of a false fleet hung](1637-a-reboot-hangs-in-a-false-fleet.md)
+- [Bug 1645: an adapter's head renamed the base model](1645-an-adapters-head-renamed-the-base-model.md)
+- [Bug 1646: a neighbour's rows spoiled a picture on SGLang](1646-a-neighbours-rows-spoiled-a-picture-on-sglang.md)
 - [Bug K1: a start before the disk was mounted gave its values up](K1-a-start-before-the-mount.md)
 - [Bug K3: stops evicted values for copies that were about to come back](K3-drains-evict.md)
 - [Bug K4: a kill during a slide lost the copy, and a deleted socket the pool](K4-a-kill-during-a-slide.md)

@@ -1,13 +1,15 @@
-"""One connection to LMCache's server breaks under a load. The server itself stays well."""
+"""LMCache's server stays well, but a connection breaks under a load. Then vLLM falls silent."""
 
 import json
 import select
 import socket
 import socketserver
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
+import psutil
 import pytest
 
 from engines import PATIENT, documented_config, lmcache_server
@@ -20,6 +22,7 @@ pytestmark = pytest.mark.timeout(1800)
 
 PAGES = ["--block-size", 32, "--max-model-len", 1280, "--num-gpu-blocks-override", 60]
 MARK = "the-lost-load"
+SILENCE = 40  # Seconds after which LMCache forgets a worker: four of its heartbeats.
 
 
 class Link(socketserver.ThreadingTCPServer):
@@ -46,11 +49,18 @@ SMALL, CONTROL, LARGE = prompt("small", 300), prompt("control", 1100), prompt(11
 
 
 @pytest.fixture(scope="module")
-def server(cluster, tmp_path_factory):
+def lmcache_log(tmp_path_factory):
+    return tmp_path_factory.mktemp("lmcache") / "log"
+
+
+@pytest.fixture(scope="module")
+def server(cluster, tmp_path_factory, lmcache_log):
     """It has given up that load."""
     with ExitStack() as stack:
         adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
-        link = stack.enter_context(Link(stack.enter_context(lmcache_server(adapter))))
+        output = {"stdout": stack.enter_context(lmcache_log.open("w")), "stderr": subprocess.STDOUT}
+        lmcache = lmcache_server(adapter, "--worker-reap-timeout-seconds", SILENCE, **output)
+        link = stack.enter_context(Link(stack.enter_context(lmcache)))
         stack.callback(link.shutdown)
         flag, text = on_lmcache(link.server_address[1])
         transfer = json.loads(text)
@@ -83,3 +93,20 @@ def test_the_pages_of_a_load_whose_connection_broke_come_back(server):
     server.forget()
     with promise():
         wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held", 3)
+
+
+@known_bug(1647)
+def test_a_worker_that_lmcache_has_forgotten_registers_again(server, lmcache_log):
+    with ExitStack() as stack:
+        for process in psutil.Process(server._process.pid).children(recursive=True):
+            process.suspend()
+            stack.callback(process.resume)
+        wait_until(lambda: "Reaped" in lmcache_log.read_text(), "it is forgotten", 5 * SILENCE)
+
+    def hits():
+        server.forget()
+        return server.complete(prompt("forgotten", 300)).cached_tokens
+
+    hits()
+    with promise():
+        wait_until(hits, "a new prompt is stored and loaded", SILENCE / 2)
