@@ -75,13 +75,14 @@ def test_a_listed_master_that_was_never_added_can_be_excused(hosts: Hosts):
 
 def test_a_former_fleets_master_captures_no_owner_with_the_true_fleets_disk(start_cluster: Start):
     fleet = start_with_disks(start_cluster, "64MiB")
-    master = fleet.masters[0]
+    master, former_id = fleet.masters[0], fleet.status()["fleet"]
     master.terminate()
     former = master.data_dir.rename(fleet.dir / "former")
     output_of(*master.argv, "--format")
     master.restart()
     for owner in fleet.owners:
         fleet.tool("wait", owner.name)
+    fleet.tool("erase-disks", former_id)
     wait_until(
         lambda: all(metric(owner, 'disk_state{state="working"}') for owner in fleet.owners),
         "the disks work",
