@@ -36,3 +36,4 @@ read into buffers. "Busy" has a shell loop for each core, and half of `chat`'s u
 
 **What that broke.** Where the daemons share one core, a thread that polls without yielding keeps that core from the one that has to answer.
 So `PollBudget` now charges each poll in vain twice as much as the last, until one is met.
+That last change is not in these figures.

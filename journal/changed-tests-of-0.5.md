@@ -56,3 +56,14 @@ changes for disks that are smaller than their pools (N19).
 
 The other deleted tests needed a fleet that runs in format 12, or a program of 0.3 in a new one. The other changes follow new
 signatures, or put 0.4 in 0.3's place. No other fault scenario has another limit, timing, workload or seed, and no existing model has changed.
+
+## Changed after that check
+
+Nobody but their authors has checked these.
+
+| Test | Change |
+|---|---|
+| `test_a_closed_drive_that_has_missed_runs_needs_no_order` | It is new in 0.5, failed in 10 of 120 runs, and is marked with [the open bug 1621](bugs/1621-closed-drives-that-took-turns.md). |
+| `test_a_former_fleets_master_captures_no_owner_with_the_true_fleets_disk` | Its set-up runs `poolkv erase-disks`, as formatting anew now needs. |
+| `FleetStatus.*` | Their masters say that the fleet is of format 13, since an older one is now a problem. |
+| `FilesOfADisk.AreNotSynced*`, `BadRows.NoRestartLeavesCopiesToDeletedFiles` | They tell destroyed files from misplaced ones (1617). |

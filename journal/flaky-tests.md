@@ -90,3 +90,10 @@ and it would change the code that keeps [a lost block](bugs/164-a-lost-block.md)
 The system was at fault: see bugs [1275](bugs/1275-repairs-of-victims-that-no-disk-had.md) and [1276](bugs/1276-a-stall-makes-a-drain-evict.md).
 
 `test_masters_are_added_replaced_and_removed` failed in the same run, while its masters stood still for up to 0.5 s at a time.
+
+## Two failures beside compilers, before release 0.5
+
+The cluster tests ran 30 at a time on 16 cores that engines and compilers shared, at a load of over 100. Two failed in the same minute. Neither test was changed, and neither cause is proven.
+
+- `test_its_stream_gives_a_local_block_at_once` got one block of two. It starts a worker while the holder is paused, so a slow start lets the holder fall silent, and a stream then ends at its block.
+- `test_shards_serve_though_the_roots_leader_is_cut_off_from_two_former_hosts` found shards without a leader. It then passed ten times at once on six cores. That fits bug 43.

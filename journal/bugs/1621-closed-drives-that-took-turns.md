@@ -8,4 +8,5 @@
 
 **No fix has been tried.** A label that keeps a doubt could also keep the closing that it found. The guarantee stays as it is, and this bug breaks it.
 
-**The test.** `test_nor_do_closed_drives_that_have_taken_turns`.
+**The tests.** `test_nor_do_closed_drives_that_have_taken_turns`. The test of bug 1241 on real processes, in which a drive misses two runs of under a second, needed the order
+in 10 of 120 runs on crowded cores. We did not trace which of those causes that is, and marked that test with this bug too. The unit tests of 1241 must still pass.

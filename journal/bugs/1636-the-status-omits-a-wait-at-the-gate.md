@@ -1,4 +1,4 @@
-# Bug 1636: the status does not show a wait at the gate
+# Bug 1636: the status does not show a wait at the gate (still open, without a test)
 
 **Found by** a tester of the gate for last copies.
 

@@ -553,7 +553,7 @@ Each bug has a file: how it showed, its cause, the fix, its tests and its cost.
 - [Bug 1631: an old value was settled on its one bad copy](1631-an-old-value-settled-on-one-copy.md)
 - [Bug 1633: a namesake with a blank disk locked a stopped owner out](1633-a-namesake-locks-a-stopped-owner-out.md)
 - [Bug 1634: after a power cut, a host's second container waited](1634-a-rebooted-hosts-second-container.md)
-- [Bug 1636: the status does not show a wait at the gate](1636-the-status-omits-a-wait-at-the-gate.md)
+- [Bug 1636: the status does not show a wait at the gate (still open, without a test)](1636-the-status-omits-a-wait-at-the-gate.md)
 - [Bug 1637: the advice to reboot owners of a false fleet hung](1637-a-reboot-hangs-in-a-false-fleet.md)
 - [Bug 1645: an adapter's head renamed the base model](1645-an-adapters-head-renamed-the-base-model.md)
 - [Bug 1646: a neighbour's rows spoiled a picture on SGLang](1646-a-neighbours-rows-spoiled-a-picture-on-sglang.md)

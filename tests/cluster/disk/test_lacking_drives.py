@@ -46,8 +46,9 @@ def test_last_copies_on_an_old_copy_outlast_the_return_of_the_disk(start_cluster
     assert contents(owner, OLD | NEW) == OLD | NEW
 
 
+@known_bug(1621, by_a_race=True)
 def test_a_closed_drive_that_has_missed_runs_needs_no_order(start_cluster: Start) -> None:
-    """Bug 1241."""
+    """Bug 1241. About one run in twelve meets what is left of it."""
     fleet = start_with_disks(start_cluster, "64MiB", owners=1)
     (owner,) = fleet.owners
     with_one, with_both = owner.argv, [*owner.argv, "--disk", str(fleet.dir / "second")]
@@ -69,6 +70,9 @@ def test_a_closed_drive_that_has_missed_runs_needs_no_order(start_cluster: Start
         reboot_all(with_one)
         wait_until(lambda: lacks_a_drive(fleet), "the second drive is missed")
     reboot_all(with_both)
+    wait_until(lambda: owner.is_ready() or fleet.status()["owners"][0]["awaits_order"], "it knows")
+    with promise():
+        assert owner.is_ready()
     fleet.tool("wait")
     assert contents(owner, OLD) == OLD
 

@@ -25,7 +25,8 @@ protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardSt
           .masters = {{founder_id("m0"), "m0"}, {founder_id("m1"), "m1"}},
           .owners = {owner("o10", 10), owner("o9", 9)},
           .shards = std::move(shards),
-          .reach = 2};
+          .reach = 2,
+          .formats = protocol::FormatStatus{kNewestFormat}};
 }
 
 TEST(FleetStatus, CountsEachShardOnceByItsNewestLeader) {
