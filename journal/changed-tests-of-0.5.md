@@ -67,3 +67,4 @@ Nobody but their authors has checked these.
 | `test_a_former_fleets_master_captures_no_owner_with_the_true_fleets_disk` | Its set-up runs `poolkv erase-disks`, as formatting anew now needs. |
 | `FleetStatus.*` | Their masters say that the fleet is of format 13, since an older one is now a problem. |
 | `FilesOfADisk.AreNotSynced*`, `BadRows.NoRestartLeavesCopiesToDeletedFiles` | They tell destroyed files from misplaced ones (1617). |
+| The fuzzers' `BusyFleet::heal` | It restarted removed owners after 0.2 s, which a removal now outlasts, so `from_worker` failed in CI with a host that was removed afterwards. It now goes on until all are live. |

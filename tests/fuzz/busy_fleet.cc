@@ -87,15 +87,19 @@ void BusyFleet::heal() {
     return;
   }
   fail_next_pull(std::nullopt);
-  pass(protocol::kRenewalInterval);
-  for (const protocol::OwnerStatus& status : master().status(now()).owners) {
-    const size_t host = std::stoul(status.member.identity.name);
+  for (size_t host = 0; host < kHosts; ++host) {
     fail_checks(host, 0);
-    if (status.member.state != protocol::OwnerState::kLive) {
-      restart(host);
+  }
+  // A removal takes effect only once the masters have counted its last copies.
+  for (bool has_restarted = true; std::exchange(has_restarted, false);) {
+    pass(kTimeToRepair);
+    for (const protocol::OwnerStatus& status : master().status(now()).owners) {
+      if (status.member.state != protocol::OwnerState::kLive) {
+        restart(std::stoul(status.member.identity.name));
+        has_restarted = true;
+      }
     }
   }
-  pass(kTimeToRepair);
 }
 
 bool BusyFleet::is_full_of_pins() {
